@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rankcast_topology::{LinkId, NodeId};
 use rankcast_wire::{Budget, Identity, Lane, Outbox, Time};
 
+use super::{hold_off::span, lots::Lots};
 use crate::{
     Terms,
-    fetch::{Message, Route, Router, SHARE, Want, patience},
+    fetch::{Hold, Message, Route, Router, SHARE, Want, patience},
     statement::offsets,
 };
 
@@ -28,53 +29,53 @@ struct Ask<T> {
 #[derive(Debug)]
 pub(super) struct Asks<T> {
     node: NodeId,
-    secret: [u8; 32],
-    count: u64,
+    lots: Lots,
     router: Router,
     /// The milliseconds for which answers fill their share of capped links.
     room: Budget,
     open: BTreeMap<(u64, LinkId), Ask<T>>,
-    /// Those of them that have yet to leave, by when they will.
-    unsent: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
+    /// Those of them that have yet to leave, by when they will and their ids.
+    hedges: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
 }
 
-impl<T: Copy> Asks<T> {
+impl<T: Copy + PartialEq> Asks<T> {
     pub fn new(identity: &Identity) -> Self {
-        let secret = identity.seed("packet requests");
         Self {
             node: identity.node,
-            secret,
-            count: 0,
+            lots: Lots::new(identity, "packet requests"),
             router: Router::default(),
             room: Budget::new(1_000.0, 1_000),
             open: BTreeMap::new(),
-            unsent: BTreeMap::new(),
+            hedges: BTreeMap::new(),
         }
     }
 
     /// A number that nobody else can foresee.
     pub fn draw(&mut self) -> u64 {
-        self.count += 1;
-        let hash = blake3::keyed_hash(&self.secret, &self.count.to_le_bytes());
-        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+        self.lots.draw()
     }
 
-    /// Asks a relay, `at` some time, by each of its routes, which avoid the `shunned` where they can.
+    /// Asks a relay by each of its routes, which avoid the `shunned` where they can. One true answer is enough, so in a
+    /// crowd the others are hedges, which leave only if the shortest is slow.
     pub fn send(
         &mut self,
         terms: &Terms,
         (holder, shunned): (NodeId, &BTreeSet<NodeId>),
         want: &Want,
-        (purpose, at): (T, Time),
+        purpose: T,
         out: &mut Outbox,
     ) {
         let (mesh, lane) = (&terms.plan().mesh, Lane::Stream(terms.header().stream));
         let Want::Packets { generation, used, .. } = want;
         let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
-        for route in self.router.routes(mesh, self.node, holder, shunned) {
+        let mut routes = self.router.routes(mesh, self.node, holder, shunned);
+        let lead = span(terms, Hold::sure_time(mesh, terms.header().stream) / 6);
+        routes.sort_by_key(|route| patience(mesh, route));
+        for (nth, route) in routes.into_iter().enumerate() {
+            let at = if nth == 0 { out.now } else { out.now + lead };
             let (id, first, until) = (self.draw(), route[0], at + patience(mesh, &route));
             let ask = Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone());
-            self.unsent.insert((at, self.count), (first, lane, ask));
+            self.hedges.insert((at, id), (first, lane, ask));
             let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
             let narrowest = ends.filter_map(|end| end.capacity).min();
             self.open.insert((id, first), Ask { holder, route, narrowest, bytes, until, purpose });
@@ -83,9 +84,15 @@ impl<T: Copy> Asks<T> {
     }
 
     pub fn flush(&mut self, out: &mut Outbox) {
-        for (_, (link, lane, ask)) in self.unsent.extract_if(..=(out.now, u64::MAX), |_, _| true) {
+        for (_, (link, lane, ask)) in self.hedges.extract_if(..=(out.now, u64::MAX), |_, _| true) {
             ask.send(link, lane, out);
         }
+    }
+
+    fn cancel_hedges(&mut self, purpose: T) {
+        self.hedges.retain(|&(_, id), &mut (link, ..)| {
+            self.open.extract_if((id, link)..=(id, link), |_, ask| ask.purpose == purpose).next().is_none()
+        });
     }
 
     /// Whether answers have lately kept within their share of the links that they crossed.
@@ -104,7 +111,10 @@ impl<T: Copy> Asks<T> {
         let Ask { holder, route, narrowest, purpose, .. } = self.open.remove(&(id, link))?;
         self.room.charge(now, share_millis(bytes, narrowest));
         match is_true(purpose) {
-            Some(true) => self.router.worked(holder, &route),
+            Some(true) => {
+                self.router.worked(holder, &route);
+                self.cancel_hedges(purpose);
+            }
             Some(false) => self.router.failed(holder, &route),
             None => {}
         }
@@ -124,7 +134,7 @@ impl<T: Copy> Asks<T> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.values().map(|ask| ask.until).chain(self.unsent.keys().next().map(|&(at, _)| at)).min()
+        self.open.values().map(|ask| ask.until).chain(self.hedges.keys().next().map(|&(at, _)| at)).min()
     }
 }
 

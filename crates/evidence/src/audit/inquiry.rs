@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Cited, Proof, Terms,
-    fetch::{Hold, Message, Want},
+    fetch::{Message, Want},
     live::entry::Entry,
 };
 
@@ -148,10 +148,6 @@ impl Inquiries {
         replay.work += work::proof(replay.shape, 2 * cited.len());
         let (terms, generation, replayed) = (&replay.terms, replay.generation, &replay.steps[&at]);
         let plan = terms.plan();
-        // A crowd's answers would come in one burst, on top of the proofs and the new plan, and delay live traffic.
-        let is_crowd = plan.plan.sinks() > DRAWN;
-        let spare = Hold::spare_time(&plan.mesh, terms.header().stream);
-        let at = if is_crowd { out.now + spare * (self.asks.draw() % 1000) as u32 / 1000 } else { out.now };
         let convicted =
             plan.plan.nodes().filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
@@ -167,7 +163,7 @@ impl Inquiries {
                 used: input.used.to_vec(),
             };
             let holder = terms.stage(feed.parent).expect("an entry's parents fit the plan").node;
-            self.asks.send(terms, (holder, &shunned), &want, ((number, index), at), out);
+            self.asks.send(terms, (holder, &shunned), &want, (number, index), out);
         }
         out.count(Counter::Inquiries, 1);
         self.open.insert(

@@ -4,8 +4,10 @@ mod asks;
 mod case;
 mod crowds;
 mod entry_links;
+mod hold_off;
 mod inquiry;
 mod job;
+mod lots;
 mod queue;
 mod replay;
 mod trails;
@@ -25,18 +27,24 @@ pub use trails::{Tainted, TrailAuditor};
 
 use self::{
     case::{Case, Conduct},
+    hold_off::{DelayLine, hold_off},
     inquiry::Inquiries,
+    lots::Lots,
     queue::Queue,
 };
 use crate::{
     Conviction, Proof, Terms,
-    fetch::{Found, Message},
+    fetch::{Found, Hold, Message},
 };
 
 /// The least time between two sightings in one stream.
 const SIGHTING_GAP: Duration = Duration::from_secs(1);
 /// The least time between two verdicts that say the same of an uplink.
 const REMINDER: Duration = Duration::from_secs(1);
+/// The longest hold-off of a proof. With that of its job, it leaves over half of the 5 s for naming a liar.
+const PROOF_HOLD_OFF: Duration = Duration::from_millis(1_500);
+/// The packets of jobs that are held off: those of about 64 full batches.
+const HELD_BYTES: usize = 4 << 20;
 
 /// What an [`Auditor`] has found, for the rest of the node to act on.
 #[derive(Clone, Debug)]
@@ -73,6 +81,10 @@ pub enum Verdict {
 #[derive(Debug)]
 pub struct Auditor {
     liars: BTreeSet<PublicKey>,
+    held_jobs: DelayLine<Job>,
+    /// There is one for each liar at most.
+    held_proofs: DelayLine<Verdict>,
+    lots: Lots,
     queue: Queue,
     inquiries: Inquiries,
     next_sighting: BTreeMap<StreamId, Time>,
@@ -84,6 +96,9 @@ impl Auditor {
     pub fn new(identity: &Identity) -> Self {
         Self {
             liars: BTreeSet::new(),
+            held_jobs: DelayLine::new(HELD_BYTES),
+            held_proofs: DelayLine::new(0),
+            lots: Lots::new(identity, "hold-offs"),
             queue: Queue::new(),
             inquiries: Inquiries::new(identity),
             next_sighting: BTreeMap::new(),
@@ -93,8 +108,18 @@ impl Auditor {
 
     /// Queues a job. When jobs come faster than the budget allows, the oldest of the commonest kind go.
     pub fn submit(&mut self, job: Job, out: &mut Outbox) {
-        let skipped = self.queue.push(job, out.now);
-        out.count(Counter::AuditsSkipped, skipped);
+        // The last third is for the requests and their hedges.
+        let spare = Hold::sure_time(&job.terms.plan().mesh, job.terms.header().stream) * 2 / 3;
+        let (wait, bytes) = (hold_off(&job.terms, spare, self.lots.draw()), Arrival::bytes(&job.arrivals));
+        self.held_jobs.push(job, bytes, out.now + wait);
+        self.release_jobs(out);
+    }
+
+    fn release_jobs(&mut self, out: &mut Outbox) {
+        while let Some(job) = self.held_jobs.pop(out.now) {
+            let skipped = self.queue.push(job, out.now);
+            out.count(Counter::AuditsSkipped, skipped);
+        }
     }
 
     /// Tells it of a key that a proof has convicted.
@@ -121,16 +146,23 @@ impl Auditor {
     pub fn tick(&mut self, out: &mut Outbox) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         self.inquiries.tick(&mut verdicts, out);
+        self.release_jobs(out);
         while let Some((job, unexplained)) = self.queue.pop(out.now) {
             let news = self.audit(&job, unexplained, &mut verdicts, out);
             self.queue.audited((job.terms.header().stream, job.finding), news);
         }
+        verdicts.extend(std::iter::from_fn(|| self.held_proofs.pop(out.now)));
         verdicts
     }
 
     /// When it next needs a tick. That may be in the past.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.queue.deadline(), self.inquiries.deadline()])
+        earliest([
+            self.held_jobs.deadline(),
+            self.held_proofs.deadline(),
+            self.queue.deadline(),
+            self.inquiries.deadline(),
+        ])
     }
 
     /// Returns whether it found anything that known liars do not explain.
@@ -145,18 +177,27 @@ impl Auditor {
                 verdicts.extend(self.distrust(&job.terms, &arrival.feed, out.now));
             }
         }
-        let told = verdicts.len();
+        let known = self.liars.len();
         case.convict(&self.liars);
         // Inquiries keep away from the liars just found, and may find others.
-        self.publish_all(&mut case, verdicts);
+        self.hold_proofs(&mut case, job, out.now);
         self.inquiries.open(&mut case, job, unexplained, &self.liars, out);
-        self.publish_all(&mut case, verdicts);
+        self.hold_proofs(&mut case, job, out.now);
         self.queue.budget.charge(out.now, case.replay.work as u64);
-        verdicts.len() > told
+        self.liars.len() > known
     }
 
-    fn publish_all(&mut self, case: &mut Case, verdicts: &mut Vec<Verdict>) {
-        verdicts.extend(case.proofs.drain(..).filter_map(|proof| self.publish(proof, &case.replay.terms)));
+    /// A proof is not held off if its lie costs repairs, or is that of an uplink, which may have lied to nobody else.
+    fn hold_proofs(&mut self, case: &mut Case, job: &Job, now: Time) {
+        for proof in case.proofs.drain(..) {
+            let accused = proof.accused(job.terms.plan()).map(|(_, key)| key);
+            let is_urgent = !matches!(job.finding, Finding::Corrected(_))
+                || job.arrivals.iter().any(|arrival| job.terms.key(arrival.feed.parent) == accused);
+            let longest = if is_urgent { Duration::ZERO } else { PROOF_HOLD_OFF };
+            if let Some(verdict) = self.publish(proof, &job.terms) {
+                self.held_proofs.push(verdict, 0, now + hold_off(&job.terms, longest, self.lots.draw()));
+            }
+        }
     }
 
     fn distrust(&mut self, terms: &Terms, feed: &Feed, now: Time) -> Option<Verdict> {

@@ -23,14 +23,13 @@ pub struct Hold {
 
 impl Hold {
     /// While no auditor has spoken of errors.
-    pub(super) const CLEAN: Self = Self { time: Duration::from_secs(1), bytes: 4 << 20 };
+    pub(super) const CLEAN: Self = Self { time: Duration::from_secs(1), bytes: 12 << 20 };
 
-    /// How long an auditor may put a request off: a third of the time for which a relay holds an emission even
-    /// if a suspect keeps the notice of errors from it.
-    pub(crate) fn spare_time(mesh: &Mesh, stream: StreamId) -> Duration {
+    /// How long a relay holds an emission even if a suspect keeps the notice of errors from it.
+    pub(crate) fn sure_time(mesh: &Mesh, stream: StreamId) -> Duration {
         let lasts =
             Duration::from_secs_f64(Self::CLEAN.bytes as f64 / bytes_a_second(mesh, stream).max(1) as f64);
-        lasts.min(Self::CLEAN.time) / 3
+        lasts.min(Self::CLEAN.time)
     }
 
     /// While the stream is dirty: enough for the farthest receiver to get a packet and ask about it, at the

@@ -184,6 +184,7 @@ impl MeshLane {
             }
             _ => {}
         }
+        self.offers.hello(link, named);
         // Keepers and receivers act on no proof but their own.
         if matches!(self.role, Some(Role::Relay | Role::Source | Role::Monitor)) {
             for &(relay, key) in named {
@@ -279,12 +280,16 @@ impl MeshLane {
     /// Sends a new proof toward each monitor unasked, which saves a round trip on every link. Others ask for it.
     pub(super) fn push_proof(&mut self, key: Option<PublicKey>, from: Option<LinkId>, out: &mut Outbox) {
         let settled = key.filter(|&key| self.docket.is_settled(key));
-        let Some(relay) = settled.and_then(|key| holder(&self.me.mesh, key)) else { return };
+        let Some((relay, key)) = settled.and_then(|key| holder(&self.me.mesh, key)).zip(settled) else {
+            return;
+        };
         let up = self.links_up();
         let routes = self.routes();
         let next = |monitor| routes.next(monitor, 0, |link| up.contains(&link) && Some(link) != from);
         for link in BTreeSet::from_iter(routes.monitors().into_iter().filter_map(next)) {
-            self.docket.send(relay, self.me.mesh.hash(), link, out);
+            if !self.offers.has(link, (relay, key)) {
+                self.docket.send(relay, self.me.mesh.hash(), link, out);
+            }
         }
     }
 

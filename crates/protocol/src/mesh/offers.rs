@@ -21,9 +21,20 @@ pub type Accused = (NodeId, PublicKey);
 pub struct Offers {
     /// When the next link may be asked, and those that wait.
     lines: BTreeMap<Accused, (Time, VecDeque<LinkId>)>,
+    /// What each neighbour's latest hello offered.
+    latest: BTreeMap<LinkId, Vec<Accused>>,
 }
 
 impl Offers {
+    pub fn hello(&mut self, link: LinkId, named: &[Accused]) {
+        self.latest.insert(link, named.iter().take(MOST_WAITING).copied().collect());
+    }
+
+    /// Whether a neighbour says that it has a proof. One that says so falsely would not pass the proof on either.
+    pub fn has(&self, link: LinkId, accused: Accused) -> bool {
+        self.latest.get(&link).is_some_and(|named| named.contains(&accused))
+    }
+
     /// Takes an offer. Returns whether to ask for it at once.
     pub fn add(&mut self, accused: Accused, link: LinkId, now: Time) -> bool {
         if let Some((_, line)) = self.lines.get_mut(&accused) {
