@@ -31,3 +31,7 @@ Faults, at 140 a second. The lab made them, so processes were killed and no disk
 | a region is cut off for 20 s | It held a source, whose stream waited everywhere. The other five streams had no batch over 1 s old. We did not read their times more finely |
 
 **Mistakes.** The summary added up all of a host's interfaces, so tunnels counted up to three times, and these runs say nothing sure of bandwidth. It now takes the busiest one. Our one profile began before the load did, and showed an idle host.
+
+## With full flights
+
+**The question.** `within_ms` now lets flights fill on long ways. Does a region on a host then keep up with 2,000 batches a second, and if not, do the tunnels or the nodes bind? The same 15 hosts can say.

@@ -96,7 +96,8 @@ impl Deployment {
         let headroom = if capped { 1.0 } else { HEADROOM };
         draft.streams = scenario.streams.iter().map(|stream| declare_stream(stream, headroom)).collect();
         draft.streams.iter_mut().for_each(|it| {
-            (it.keep_s, it.keep_mb, it.sealed) = (Some(scenario.keep), scenario.keep_mb, scenario.sealed)
+            (it.keep_s, it.keep_mb, it.sealed) = (Some(scenario.keep), scenario.keep_mb, scenario.sealed);
+            it.within_ms = scenario.within_ms;
         });
         let mesh = draft.sign(None, &operator(seed))?;
         Ok(Self { seed, draft, mesh, rotations: BTreeMap::new(), dead: BTreeSet::new() })

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Format, Topology};
+use rankcast_topology::{Format, Topology, USUAL_WITHIN_MS};
 
 use crate::{Feed, Plan};
 
-/// Of the 50 ms within which a command should arrive, what the forecast may use. The rest is for busy processors and disks.
-const FORESEEN: Duration = Duration::from_millis(36);
+/// Of each millisecond of a stream's `within_ms`, what the forecast may use. The rest is for busy processors and disks.
+const FORESEEN: Duration = Duration::from_micros(720);
 /// What it may use while a flight goes round a failure, which seldom coincides with a slow disk.
-const FORESEEN_ROUND: Duration = Duration::from_millis(46);
-/// A detour that leaves less than this for a commit misses the 50 ms in any case, and so sets no limit.
+const FORESEEN_ROUND: Duration = Duration::from_micros(920);
+/// A detour that leaves less than this for a commit is late in any case, and so sets no limit.
 const LEAST_COMMIT: Duration = Duration::from_millis(5);
+/// With so many batches, a flight's fixed costs are under a fifth of a relay's work.
+const AMPLE_BATCHES: u32 = 8;
 /// What any flight takes at a hop, in wake-ups and signatures.
 const FLIGHT_AT_A_HOP: Duration = Duration::from_micros(600);
 /// What one byte of a flight takes at a relay with several children, in seconds.
@@ -26,6 +28,8 @@ pub struct Leeway {
     pub slack: Duration,
     /// What each batch of the declared size adds to its flight's time on that way.
     pub per_batch: Duration,
+    /// A flight of so many batches lingers no longer.
+    pub ample: usize,
 }
 
 impl Leeway {
@@ -40,17 +44,21 @@ impl Leeway {
                     * plan.hops() as u32,
             )
         };
+        let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
         Self {
+            ample: (AMPLE_BATCHES * within_ms / USUAL_WITHIN_MS) as usize,
             narrow: topology.format >= Format::Five && plans.iter().all(Plan::suits_narrow_flights),
-            slack: plans.iter().map(|plan| slack(plan, topology)).min().unwrap_or(FORESEEN),
+            slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
             per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
         }
     }
 }
 
-fn slack(plan: &Plan, topology: &Topology) -> Duration {
-    let usual = FORESEEN.saturating_sub(delay(plan, topology) + FLIGHT_AT_A_HOP * plan.hops() as u32);
-    let round = FORESEEN_ROUND.saturating_sub(Duration::from_millis(plan.extensions.detour_ms.into()));
+fn slack(plan: &Plan, topology: &Topology, within_ms: u32) -> Duration {
+    let usual =
+        (FORESEEN * within_ms).saturating_sub(delay(plan, topology) + FLIGHT_AT_A_HOP * plan.hops() as u32);
+    let round =
+        (FORESEEN_ROUND * within_ms).saturating_sub(Duration::from_millis(plan.extensions.detour_ms.into()));
     if round < LEAST_COMMIT { usual } else { usual.min(round) }
 }
 

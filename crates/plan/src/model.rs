@@ -226,7 +226,9 @@ impl Plan {
         let Some(stream) = topology.streams.get(&self.stream) else { return 1 };
         let tariff = Tariff::new(topology, stream, 1.0);
         let each = f64::from(self.fill_permille) / 1000.0 / (tariff.rate * self.turn.share());
-        let lump = MOST_BYTES_TIMES_HOPS / (self.hops() * stream.batch_bytes as usize).max(1);
+        let most = MOST_BYTES_TIMES_HOPS * topology.within_ms(self.stream) as usize
+            / rankcast_topology::USUAL_WITHIN_MS as usize;
+        let lump = most / (self.hops() * stream.batch_bytes as usize).max(1);
         tariff.flight.max(lump.min((LONGEST_CROSSING / each) as usize))
     }
 

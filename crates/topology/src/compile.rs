@@ -128,6 +128,12 @@ impl Draft {
         )?;
         topology.extensions.keeping =
             keeping.into_iter().filter(|(_, it)| it.matters_in(topology.format)).collect();
+        let within =
+            streams.entries(&self.streams, |id| StreamId(id as u8), |stream| Ok(stream.within_ms))?;
+        topology.extensions.within_ms = within
+            .into_iter()
+            .filter_map(|(id, ms)| Some((id, ms.filter(|&ms| ms != crate::USUAL_WITHIN_MS)?)))
+            .collect();
         let sealed = streams.entries(&self.streams, |id| StreamId(id as u8), |stream| Ok(stream.sealed))?;
         let sealed = sealed.into_iter().filter_map(|(id, is)| is.then_some(id)).collect();
         sealing::inherit(&mut topology, previous, &sealed);

@@ -74,6 +74,8 @@ pub struct Stream {
     pub keep_s: Option<u32>,
     /// The size of a keeper's log beyond which it holds batches only for `retention_s`.
     pub keep_mb: Option<u32>,
+    /// The milliseconds within which a batch should reach every receiver. Flights fill for as long as that allows.
+    pub within_ms: Option<u32>,
     /// The batches below this number expire at once. `rankcast log expire` sets it.
     pub expire_before: Option<u64>,
     /// Whether only its sources and receivers can read its payloads. Off by default, as it costs each batch 28 B and a
@@ -238,6 +240,7 @@ impl Stream {
             era: 0,
             keep_s: None,
             keep_mb: None,
+            within_ms: None,
             expire_before: None,
             sealed: false,
             order: None,

@@ -69,6 +69,9 @@ pub struct Extensions {
     /// The streams that are `sealed`, or have been.
     #[serde(skip_serializing_if = "is_default")]
     pub sealing: BTreeMap<StreamId, crate::Sealing>,
+    /// The streams whose `within_ms` is not the default, each with that.
+    #[serde(skip_serializing_if = "is_default")]
+    pub within_ms: BTreeMap<StreamId, u32>,
 }
 
 /// Who replaces a stream's writer when that has failed.

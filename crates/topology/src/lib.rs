@@ -45,7 +45,7 @@ pub use keeping::{Keeping, STORED_BATCH_BYTES, usable_room};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{
     Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
-    Stream, Topology,
+    Stream, Topology, USUAL_WITHIN_MS,
 };
 pub use rewiring::{KnownLinks, Wiring};
 pub use rivals::{Office, RivalKeys};

@@ -11,6 +11,8 @@ use crate::{
     Topology,
 };
 
+/// A batch that waited longer for company would look to its publisher as if the log had halted.
+const MOST_WITHIN_MS: u32 = 250;
 /// The most that a frame adds to a packet.
 const FRAME_HEAD_BYTES: usize = 6;
 /// A source takes a keeper whose answer is this old to be away.
@@ -90,6 +92,12 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
         let before = previous.and_then(|previous| previous.streams.get(&id));
         seats(topology, id, stream, before)?;
         topology.check_keeping(id, stream).map_err(|cause| (Place::Stream(id), cause))?;
+        require!(
+            (1..=MOST_WITHIN_MS).contains(&topology.within_ms(id)),
+            Place::Stream(id),
+            "stream {}: within_ms must be from 1 to {MOST_WITHIN_MS}",
+            stream.name
+        );
         near_keepers(topology, Place::Stream(id), stream)?;
         reach(topology, id, stream, &adjacent)?;
     }

@@ -35,6 +35,7 @@ pub struct File {
     pub retention: Option<u32>,
     pub keep: Option<u32>,
     pub keep_mb: Option<u32>,
+    pub within_ms: Option<u32>,
     // Every stream's `sealed`: see the topology's.
     pub sealed: bool,
     // On, the promises are tried under faults that nobody chose. Off by default, so that a run has only the

@@ -89,6 +89,9 @@ pub struct Flags {
     // journal/baselines.md has runs with it.
     #[arg(long)]
     no_quarantine: bool,
+    /// Every stream's within_ms [default: 50]
+    #[arg(long, value_name = "MS")]
+    within_ms: Option<u32>,
     /// Add kills, pauses, restarts and partitions of every role, within what the promises cover
     // Off by default: see `File::chaos`.
     #[arg(long)]
@@ -140,6 +143,7 @@ impl Flags {
         file.keep = self.keep.or(file.keep);
         file.retention = self.retention.or(file.retention);
         file.quarantine = if self.no_quarantine { Some(false) } else { file.quarantine };
+        file.within_ms = self.within_ms.or(file.within_ms);
         file.chaos |= self.chaos;
         file.real_links |= self.real_links;
         self.amend_liars(&mut file.liar)

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub keep: u32,
     /// Every stream's `keep_mb`, if not the default.
     pub keep_mb: Option<u32>,
+    /// Every stream's `within_ms`, if not the default.
+    pub within_ms: Option<u32>,
     /// Whether every stream is sealed.
     #[serde(default)]
     pub sealed: bool,

@@ -142,6 +142,7 @@ fn settings(file: &File, seed: u64) -> Result<Scenario, Mistake> {
         retention: file.retention.unwrap_or(defaults.retention_s),
         keep: file.keep.unwrap_or(0),
         keep_mb: file.keep_mb,
+        within_ms: file.within_ms,
         sealed: file.sealed,
         failover: file.failover.unwrap_or_default(),
         real_links: file.real_links,

@@ -2,7 +2,7 @@
 //! ones are cheaper, and make their batches wait. A flight therefore gathers batches for longer
 //! where the mesh is loaded, which the topology says, or where commits are slow, which the source sees.
 //!
-//! At a few hundred batches a second that still leaves flights of one. Those *linger*, within what the plan leaves of 50 ms.
+//! At a few hundred batches a second that still leaves flights of one. Those *linger*, within what the plan leaves of the stream's `within_ms`.
 
 use std::time::Duration;
 
@@ -21,11 +21,11 @@ const FEW_BATCHES: usize = 3;
 const FEW_GAP: Duration = Duration::from_millis(3);
 /// A commit lasts this many gaps. With fewer, large flights slow commits enough to stay large.
 const GAPS_A_COMMIT: u32 = 3;
-/// A flight of so many lingers no longer. Its fixed costs are then under a fifth of a relay's work.
-const AMPLE_BATCHES: usize = 8;
 /// So many flights a second take a third of a core at a relay with a few children. Where streams declare fewer, flights use only
 /// that share of their slack.
 const COSTLY_FLIGHTS: u32 = 400;
+/// After a silence so many times as long as it could wait, a batch will hardly find company, however busy the stream was.
+const QUIET_SLACKS: u32 = 8;
 
 pub struct Cadence {
     /// The gap that the mesh's declared load calls for.
@@ -89,8 +89,9 @@ impl Cadence {
     pub fn close_at(&self, batches: usize) -> Time {
         let latest = self.open.0 + self.slack(batches);
         let spacing = self.boarded.since(self.open.0) / (batches.max(2) as u32 - 1);
-        let expects_more = self.follows_closely() && self.boarded + spacing < latest;
-        let lingers = self.linger.is_on() && batches < AMPLE_BATCHES && expects_more;
+        let expects_more = self.follows_within(QUIET_SLACKS) && self.boarded + spacing < latest;
+        let lingers =
+            self.linger.is_on(self.follows_within(1)) && batches < self.leeway.ample && expects_more;
         self.earliest(batches).max(if lingers { latest } else { Time(0) })
     }
 
@@ -101,9 +102,9 @@ impl Cadence {
         slack * self.flights / COSTLY_FLIGHTS
     }
 
-    /// A batch that came after a longer silence than it could wait will hardly find company.
-    fn follows_closely(&self) -> bool {
-        self.closed.is_some_and(|closed| self.open.0 < closed + self.slack(1))
+    /// Whether the silence before this flight was under so many times what it could wait.
+    fn follows_within(&self, slacks: u32) -> bool {
+        self.closed.is_some_and(|closed| self.open.0 < closed + self.slack(1) * slacks)
     }
 
     /// Batches that come within [`LEAST_GAP`] are taken for one burst, which needed no lingering.
@@ -126,7 +127,7 @@ impl Cadence {
         self.linger.note(match self.open {
             (_, true) => Closing::Joined,
             _ if self.has_lingered(batches, now) => Closing::InVain,
-            _ if self.follows_closely() => Closing::Promptly,
+            _ if self.follows_within(1) => Closing::Promptly,
             _ => Closing::Alone,
         });
         (self.closed, self.uncommitted) = (Some(now), Some(next));
@@ -144,6 +145,7 @@ impl Cadence {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
     use rankcast_topology::Sample;
 
     use super::*;
@@ -170,8 +172,8 @@ mod tests {
 
     /// Each batch's wait in microseconds, and how many flights they took. A commit takes 2 ms, and the plan leaves 22.
     /// `next` says when a batch comes, from when the last came and when that would be acknowledged.
-    fn waits(next: impl Fn(u64, u64) -> u64) -> (Vec<u64>, u64) {
-        let leeway = Leeway { slack: Duration::from_millis(22), ..Leeway::default() };
+    fn waits(mut next: impl FnMut(u64, u64) -> u64) -> (Vec<u64>, u64) {
+        let leeway = Leeway { slack: Duration::from_millis(22), ample: 8, ..Leeway::default() };
         let mut cadence = Cadence { leeway, flights: COSTLY_FLIGHTS, ..Cadence::default() };
         let (mut waits, mut flights, mut open, mut now) = (Vec::new(), 0, Vec::new(), 0);
         for seq in 0..10_000 {
@@ -193,6 +195,17 @@ mod tests {
     fn steady_traffic_fills_its_flights_within_the_slack() {
         let (waits, flights) = waits(|last, _| last + 4_000);
         assert!(flights < 2_100 && waits.iter().all(|&wait| wait <= 20_000), "{flights}");
+    }
+
+    #[test]
+    fn traffic_at_random_fills_its_flights_too() {
+        for (rate, least_batches) in [(50.0, 1.8), (100.0, 2.6), (250.0, 5.0)] {
+            let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+            let (waits, flights) =
+                waits(|last, _| last + (-(1.0 - rng.random::<f64>()).ln() * 1e6 / rate) as u64);
+            let batches = waits.len() as f64 / flights as f64;
+            assert!(batches > least_batches && waits.iter().all(|&wait| wait <= 20_000), "{rate}: {batches}");
+        }
     }
 
     #[test]

@@ -116,6 +116,7 @@ fn stream(topology: &Topology, id: StreamId, stream: &Stream) -> Fields {
         ("spares", names(topology, topology.spares(id))),
         ("rate", stream.rate.to_string()),
         ("batch_bytes", stream.batch_bytes.to_string()),
+        ("within_ms", topology.within_ms(id).to_string()),
         ("sealed", topology.is_sealed(id).to_string()),
         ("era", stream.era.to_string()),
         ("expire_before", topology.expire_before(id).to_string()),
