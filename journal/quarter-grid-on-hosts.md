@@ -35,3 +35,17 @@ Faults, at 140 a second. The lab made them, so processes were killed and no disk
 ## With full flights
 
 **The question.** `within_ms` now lets flights fill on long ways. Does a region on a host then keep up with 2,000 batches a second, and if not, do the tunnels or the nodes bind? The same 15 hosts can say.
+
+It did not. With only [that change](within.md), on Zen 5 hosts, one run of 12 s each:
+
+| batches a second; `within_ms` | worst receiver's median, s | batches in a flight | a relay; a receiver, µs | by repair | audits; inquiries | calls to dormant feeds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500; 100 | 2.3 | 3.1 | 1,368; 382 | 32% | 38,596; 12,162 | 11,518 |
+| 1,000; 200 | 6.1 | 5.4 | 1,130; 239 | 75% | 38,192; 6,293 | 11,605 |
+
+The second was stopped 6 s after its load, while receivers were still 7 s behind, so its verdict has 14,413 deliveries missing. No delivery was wrong.
+
+**Wrong guess:** that flights of one were the whole cause. Flights of three cost the same, since the mesh was again making work for itself: every receiver audited the liar, 150 times on average, and dormant feeds sent 4 GB.
+On one busy host the tunnels' process took 8% of the cores, audits 5, and the clearing of new pages 7, as each receiver grew to 80 MB. So the nodes bind, and not the tunnels.
+
+**A mistake** cost 6 of these 12 core-hours. A mesh that is behind writes larger records, the first three runs' were too large to fetch, and we gave the cluster back without looking.
