@@ -69,26 +69,6 @@ pub struct Sheet {
     pub generation: u8,
     packet_len: usize,
     bytes: Bytes,
-    kept: Option<Bytes>,
-}
-
-/// The variant under trial: 1 recycles buffers, 2 also keeps only a cold copy, and 3 keeps nothing.
-static TRIAL: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("RC_X").map_or(0, |x| x.parse().unwrap()));
-thread_local!(static STOCK: std::cell::RefCell<Vec<Vec<u8>>> = const { std::cell::RefCell::new(Vec::new()) });
-
-struct Loan(Vec<u8>);
-
-impl AsRef<[u8]> for Loan {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl Drop for Loan {
-    fn drop(&mut self) {
-        _ = STOCK.try_with(|stock| stock.borrow_mut().push(std::mem::take(&mut self.0)));
-    }
 }
 
 /// A [`Sheet`] that waits for its emission's serial.
@@ -96,23 +76,15 @@ impl Drop for Loan {
 pub struct Draft {
     packet_len: usize,
     bytes: Vec<u8>,
-    kept: Option<Bytes>,
 }
 
 impl Draft {
     /// Has `write` put `width` packets into a buffer, at the stride that it is given.
     pub fn new<T>((width, packet_len): (u8, usize), write: impl FnOnce(&mut [u8], usize) -> T) -> (Self, T) {
         let stride = FRAME_HEAD_BYTES + packet_len;
-        let len = usize::from(width) * stride;
-        let mut bytes = STOCK.with_borrow_mut(Vec::pop).unwrap_or_else(|| vec![0; len]);
-        bytes.resize(len, 0);
+        let mut bytes = vec![0; usize::from(width) * stride];
         let written = write(bytes.get_mut(FRAME_HEAD_BYTES..).unwrap_or_default(), stride);
-        let kept = match *TRIAL {
-            2 => Some(rankcast_field::cold_copy(&bytes).into()),
-            3 => Some(Bytes::new()),
-            _ => None,
-        };
-        (Self { packet_len, bytes, kept }, written)
+        (Self { packet_len, bytes }, written)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -120,17 +92,12 @@ impl Draft {
     }
 
     pub fn number(self, serial: u32, generation: u8) -> Sheet {
-        let Self { packet_len, mut bytes, kept } = self;
+        let Self { packet_len, mut bytes } = self;
         for (frame, index) in bytes.chunks_mut(FRAME_HEAD_BYTES + packet_len).zip(0..=u8::MAX) {
             let head = Head { kind: Kind::Packets, generation, index, serial };
             frame[..FRAME_HEAD_BYTES].copy_from_slice(&head.bytes());
         }
-        Sheet {
-            generation,
-            packet_len,
-            kept,
-            bytes: if *TRIAL == 0 { bytes.into() } else { Bytes::from_owner(Loan(bytes)) },
-        }
+        Sheet { generation, packet_len, bytes: bytes.into() }
     }
 }
 
@@ -142,8 +109,7 @@ impl Sheet {
 
     /// The buffer from the first packet on, and the stride.
     pub fn into_packets(self) -> (Bytes, usize) {
-        let bytes = self.kept.unwrap_or(self.bytes);
-        (bytes.slice(FRAME_HEAD_BYTES.min(bytes.len())..), FRAME_HEAD_BYTES + self.packet_len)
+        (self.bytes.slice(FRAME_HEAD_BYTES.min(self.bytes.len())..), FRAME_HEAD_BYTES + self.packet_len)
     }
 
     pub fn packet(&self, index: u8) -> Bytes {
