@@ -1,14 +1,10 @@
 //! Takes a heavily loaded node's memory from the system at its start, and gives others' back beside their work.
 //! See journal/driver.md and journal/failover.md.
 
-mod magazine;
-
 use std::{hint::black_box, io, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
-
-pub use self::magazine::Allocator;
 
 /// A huge page on x86-64, and a multiple of any machine's small ones.
 const HUGE_PAGE: usize = 2 << 20;
