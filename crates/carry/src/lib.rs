@@ -20,7 +20,7 @@ mod tally;
 mod top_up;
 
 pub use collector::{Collected, Collector};
-pub use format::{FRAME_HEAD_BYTES, Framing, Label, Packet, Parcel};
+pub use format::{FRAME_HEAD_BYTES, Framing, Label, Packet, Parcel, Rejoiner};
 pub use gate::MissingPlan;
 pub use mixer::{Mixer, Noticed};
 pub use sender::Sender;

@@ -5,17 +5,31 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rankcast_evidence::{Emission, Terms};
 use rankcast_plan::Feed;
-use rankcast_topology::{LinkId, NodeId, SecretKey};
-use rankcast_wire::{Identity, Outbox, Time};
+use rankcast_topology::{Hash, LinkId, NodeId, SecretKey};
+use rankcast_wire::{Budget, Identity, Outbox, Time};
 
 use crate::{
     dormant::{Dormant, Need, Offers},
-    format::{Framing, Label, Packed, Serials, Sheet, Signal, pack},
+    format::{Framing, Label, Packed, Serials, Sheet, Signal, ahead, pack},
     generations::Generations,
     route::OwnStage,
     switch::Muted,
     top_up::Retained,
 };
+
+/// The flights that may go ahead and not be signed for: each second, and at once. A lying parent can make a relay send no
+/// more than these twice.
+const UNSIGNED: (f64, u64) = (1.0, 4);
+
+/// The first generations of an emission, which have been sent before it was signed.
+#[derive(Debug)]
+pub struct Ahead {
+    pub serial: u32,
+    /// Those that have had all of them.
+    pub feeds: Vec<Feed>,
+    /// One for each generation.
+    pub roots: Vec<Hash>,
+}
 
 /// A signed emission with its packets.
 #[derive(Debug)]
@@ -23,11 +37,18 @@ pub struct Emitted {
     pub serial: u32,
     pub emission: Emission,
     pub sheets: Vec<Sheet>,
+    pub ahead: Option<Ahead>,
 }
 
 impl Emitted {
     pub fn generations(&self) -> Generations {
         self.sheets.iter().map(|sheet| sheet.generation).collect()
+    }
+
+    /// The sheets that a feed has not had.
+    fn unsent(&self, feed: &Feed) -> &[Sheet] {
+        let ahead = self.ahead.as_ref().filter(|ahead| ahead.feeds.contains(feed));
+        &self.sheets[ahead.map_or(0, |ahead| ahead.roots.len())..]
     }
 }
 
@@ -40,6 +61,8 @@ pub struct Outlet {
     pub retained: Retained,
     pub offers: Offers,
     pub serials: Serials,
+    /// See [`UNSIGNED`].
+    pub unsigned: Budget,
 }
 
 impl Outlet {
@@ -53,6 +76,27 @@ impl Outlet {
             retained: Retained::default(),
             offers: Offers::default(),
             serials,
+            unsigned: Budget::new(UNSIGNED.0, UNSIGNED.1),
+        }
+    }
+
+    /// Whether a usual feed over this link gets every flight.
+    pub fn is_fed(&self, link: LinkId, now: Time) -> bool {
+        !self.muted.has(link, now) && !self.offers.is_muted(link, now)
+    }
+
+    /// Sends the latest `sheets` of what goes ahead.
+    pub fn send_ahead(
+        terms: &Terms,
+        Ahead { serial, feeds, roots }: &Ahead,
+        sheets: &[Sheet],
+        out: &mut Outbox,
+    ) {
+        let (links, all) = (&terms.plan().mesh.links, Generations::below(terms.header().generations.len()));
+        for feed in feeds {
+            let Some((&id, link)) = feed.link.and_then(|link| links.get_key_value(&link)) else { continue };
+            let framing = Framing::new(link, feed);
+            ahead(*serial, &label(terms, feed, all, framing), roots, sheets, framing).send(id, out);
         }
     }
 
@@ -74,7 +118,7 @@ impl Outlet {
             let Some((&id, link)) = feed.link.and_then(|link| mesh.links.get_key_value(&link)) else {
                 continue;
             };
-            let kind = (&feed.packets, Framing::new(link, feed));
+            let kind = (&feed.packets, Framing::new(link, feed), emitted.unsent(feed).len());
             let at = parcels.iter().position(|(packed, _)| *packed == kind).unwrap_or_else(|| {
                 parcels.push((kind, Arc::new(parcel(terms, feed, emitted, kind.1))));
                 parcels.len() - 1
@@ -93,7 +137,7 @@ impl Outlet {
             if let Some(top_ups) = terms.plan().top_ups(feed) {
                 self.retained.keep(id, top_ups, &packed.frames, out.now);
             }
-            packed.send(id, out);
+            Packed::clone(packed).send(id, out);
         }
     }
 
@@ -122,13 +166,17 @@ impl Outlet {
     }
 }
 
-fn parcel(terms: &Terms, feed: &Feed, emitted: &Emitted, framing: Framing) -> Packed {
-    let label = Label {
+fn label(terms: &Terms, feed: &Feed, generations: Generations, framing: Framing) -> Label {
+    Label {
         header: terms.header().signed().clone(),
         stage: feed.parent,
-        generations: emitted.generations().0,
+        generations: generations.0,
         packets: feed.packets.clone(),
         max_frame: if terms.plan().plan.is_narrowed() { Label::INLINE } else { framing.max_frame() },
-    };
-    pack(emitted.serial, &label, &emitted.emission.voucher(&feed.packets), &emitted.sheets, framing)
+    }
+}
+
+fn parcel(terms: &Terms, feed: &Feed, emitted: &Emitted, framing: Framing) -> Packed {
+    let label = label(terms, feed, emitted.generations(), framing);
+    pack(emitted.serial, &label, &emitted.emission.voucher(&feed.packets), emitted.unsent(feed), framing)
 }

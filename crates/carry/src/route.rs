@@ -53,6 +53,8 @@ pub struct OwnStage {
     pub width: u8,
     /// The feeds that it fills with every flight, those of relays first.
     pub children: Vec<Feed>,
+    /// Those of them that take packets ahead of their statement.
+    pub cut_through: Vec<Feed>,
     /// The dormant feeds that it is the parent of.
     pub dormant: Vec<Dormant>,
 }
@@ -63,18 +65,22 @@ impl Route {
         let sink = plan.plan.sink(node);
         let mut feeds = sink.as_ref().map_or_else(Vec::new, |sink| sink.feeds.clone());
         let mut stages = Vec::new();
+        let cuts_through = plan.plan.cuts_through && !plan.plan.is_narrowed();
         for (id, stage) in plan.plan.stages_of(node) {
             let children = plan.children(id).into_iter().filter(|(feed, _)| feed.packets.end <= stage.width);
             let (dormant, children): (Vec<_>, Vec<_>) = children.partition(|(feed, _)| feed.is_dormant());
             let below = Vec::from_iter(children.iter().filter_map(|&(_, child)| child));
             let dormant =
                 dormant.into_iter().map(|(feed, child)| Dormant::new(&plan, feed, child, &below)).collect();
+            let cuts = |child| plan.plan.stage(child).is_some_and(|child| child.cuts_through(&plan.mesh));
+            let cut_through = children.iter().filter(|(_, child)| cuts_through && child.is_some_and(cuts));
             stages.push(OwnStage {
                 id,
                 feeds: feeds.len()..feeds.len() + stage.feeds.len(),
                 need: usize::from(stage.need).clamp(1, plan.mesh.code.n()),
                 wait: micros(stage.wait_us),
                 width: stage.width,
+                cut_through: cut_through.map(|(feed, _)| feed.clone()).collect(),
                 children: children.into_iter().map(|(feed, _)| feed).collect(),
                 dormant,
             });

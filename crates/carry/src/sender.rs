@@ -101,7 +101,7 @@ impl Sender {
         out.count(Counter::Emissions, 1);
         let emission = emitter.sign()?;
         let dormant = self.outlet.dormant(stage, &emission, out.now);
-        self.outlet.send(&terms, fed, dormant, &Emitted { serial, emission, sheets }, out);
+        self.outlet.send(&terms, fed, dormant, &Emitted { serial, emission, sheets, ahead: None }, out);
         Some(())
     }
 }

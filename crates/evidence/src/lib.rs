@@ -24,7 +24,7 @@ pub use audit::{
 pub use copy::Copied;
 pub use fetch::{Sent, Witness};
 pub use leaves::emission_root;
-pub use live::{Emission, Emitter, Flaw, Intake, Mix, Trail, Voucher};
+pub use live::{Emission, Emitter, Flaw, Intake, Mix, Tentative, Trail, Voucher};
 pub use proof::{
     BadFile, Cited, Conviction, MAX_PROOF_BYTES, MAX_PROOF_FILE_BYTES, Offence, Proof, ProofFile, Unproven,
 };

@@ -67,10 +67,21 @@ impl Step {
     }
 
     /// Writes packet i at `out[i * stride]`. `packets` are the inputs in order, and there is at least one.
-    pub fn mix(&self, packets: &[&[u8]], out: &mut [u8], stride: usize) -> Tree {
+    pub fn combine<'a>(
+        &self,
+        packets: &[&[u8]],
+        out: &'a mut [u8],
+        stride: usize,
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let combine = if self.stirs { stir } else { mix };
         combine(&self.coefficients, packets, out, stride);
-        Tree::over(self.format, out.chunks(stride).take(self.width).map(|row| &row[..packets[0].len()]))
+        let len = packets[0].len();
+        out.chunks(stride).take(self.width).map(move |row| &row[..len])
+    }
+
+    /// [`Step::combine`], and the tree over what that makes.
+    pub fn mix(&self, packets: &[&[u8]], out: &mut [u8], stride: usize) -> Tree {
+        Tree::over(self.format, self.combine(packets, out, stride))
     }
 
     /// [`Step::mix`] into a new buffer with no gaps.

@@ -285,6 +285,30 @@ pub fn run_with_copiers(seed: u64) {
     besiege(&sample, "a", seed, ChaCha8Rng::seed_from_u64(seed));
 }
 
+/// A long line of relays that send ahead of their statements, one of which is hostile. Returns how many parcels the last
+/// of them had begun to get, and never got a statement for.
+///
+/// # Panics
+/// If a lane does, a batch is wrong, an honest relay is named, or its child takes any of its packets for false.
+pub fn run_on_a_line(seed: u64) -> u64 {
+    let (mut rng, relays) = (ChaCha8Rng::seed_from_u64(seed), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let line = relays.array_windows().fold(Sample::new().stream("s", &["a"]), |line, [a, b]| line.link(a, b));
+    let mut sample = line.receiver("x", &["h"]);
+    (sample.draft.streams[0].rate, sample.draft.quarantine) = (2_000, seed % 3 == 2);
+    let hostility =
+        Hostility { relay: "b", layers: LAYERS.to_vec(), chance: rng.random_range(0.2..0.9), seed };
+    let mut siege = Siege::new(&sample, hostility, |_, _, lane| lane);
+    siege.wait(3000);
+    for _ in 0..12 {
+        (0..rng.random_range(8..20)).for_each(|_| siege.publish(48_000));
+        siege.wait([8, 300][rng.random_range(0..2)]);
+    }
+    siege.wait(3000);
+    let count = |node, counter| siege.world.counters(siege.node(node))[counter];
+    assert_eq!(["d", "e", "f", "g", "h", "x"].map(|node| count(node, Counter::FalsePackets)), [0; 6]);
+    count("h", Counter::ParcelsDropped)
+}
+
 fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng) -> Siege {
     let layers = if rng.random() { LAYERS.to_vec() } else { LAYERS.sample(&mut rng, 2).copied().collect() };
     let chance = rng.random_range(0.05..0.9);

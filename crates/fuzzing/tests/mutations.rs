@@ -6,7 +6,8 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
     ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, IEC104, INBOX, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF,
-    PULSE, TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
+    PULSE, TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_line, hostile_mesh, hostile_rota,
+    mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -112,6 +113,11 @@ fn nor_where_the_relay_cannot_be_avoided_and_its_child_decodes() {
 #[test]
 fn a_hostile_relay_gets_no_copier_below_it_named() {
     all(6, hostile_copiers);
+}
+
+#[test]
+fn a_hostile_relay_gets_no_relay_blamed_for_what_it_sent_ahead() {
+    assert!(cases(4).map(hostile_line).sum::<u64>() > 0, "nothing that went ahead was left unsigned");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod conditions;
 mod contain;
+mod cut_through;
 mod dealer;
 mod division;
 mod flow;

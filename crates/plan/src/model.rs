@@ -53,6 +53,9 @@ pub struct Extensions {
     pub stirrers: Vec<StageId>,
     /// About how long a flight takes by the longest way round a failure, the wait for its usual feed included.
     pub detour_ms: u16,
+    /// Whether relays send packets ahead of their statement, to the stages that [take](Stage::cuts_through) them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cuts_through: bool,
     /// In a [packed](Plan::packed) plan, this stands for the stages, the sinks, the copiers and the stirrers.
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub table: Table,
@@ -210,7 +213,7 @@ impl Plan {
     pub fn heading(&self) -> Heading {
         let Self { stream, topology, number, turn, .. } = *self;
         let source = self.extensions.table.nodes().next().or(self.stages.first().map(|stage| stage.node));
-        Heading { stream, topology, number, turn, source }
+        Heading { stream, topology, number, turn, source, cuts_through: self.extensions.cuts_through }
     }
 
     /// The feeds of all stages, and then those of all receivers.
@@ -220,13 +223,14 @@ impl Plan {
     }
 
     /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that
-    /// waits run out behind it, or packets are shed. And each hop works through a flight before it sends any of
-    /// it, so on a long path the batches that gather in a stall must not travel as one lump.
+    /// waits run out behind it, or packets are shed. And each hop works through a flight, or a part, before it sends
+    /// any of that, so on a long path the batches that gather in a stall must not travel as one lump.
     pub fn largest_flight(&self, topology: &Topology) -> usize {
         let Some(stream) = topology.streams.get(&self.stream) else { return 1 };
         let tariff = Tariff::new(topology, stream, 1.0);
         let each = f64::from(self.fill_permille) / 1000.0 / (tariff.rate * self.turn.share());
-        let most = MOST_BYTES_TIMES_HOPS * topology.within_ms(self.stream) as usize
+        let overlap = if self.extensions.cuts_through { crate::cut_through::OVERLAP } else { 1 };
+        let most = overlap * MOST_BYTES_TIMES_HOPS * topology.within_ms(self.stream) as usize
             / rankcast_topology::USUAL_WITHIN_MS as usize;
         let lump = most / (self.hops() * stream.batch_bytes as usize).max(1);
         tariff.flight.max(lump.min((LONGEST_CROSSING / each) as usize))
@@ -234,10 +238,15 @@ impl Plan {
 
     /// The most stages that a flight passes on its way to any receiver.
     pub(crate) fn hops(&self) -> usize {
+        self.hops_where(|_| true)
+    }
+
+    /// The most stages that `count` on any one way.
+    pub(crate) fn hops_where(&self, count: impl Fn(&Stage) -> bool) -> usize {
         let mut depths: Vec<usize> = Vec::new();
         for stage in &self.stages {
             let parents = Feed::usual(&stage.feeds).filter_map(|feed| depths.get(usize::from(feed.parent)));
-            depths.push(1 + parents.max().unwrap_or(&0));
+            depths.push(usize::from(count(stage)) + parents.max().unwrap_or(&0));
         }
         depths.into_iter().max().unwrap_or(0)
     }
@@ -261,6 +270,8 @@ pub struct Heading {
     pub turn: Turn,
     /// The node of stage 0.
     pub source: Option<NodeId>,
+    /// See [`Extensions::cuts_through`].
+    pub cuts_through: bool,
 }
 
 impl Heading {

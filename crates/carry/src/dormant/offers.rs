@@ -141,6 +141,10 @@ impl Offers {
         (child.state, child.muted_until) = (State::Dormant, now + LONGEST_STATE);
     }
 
+    pub fn is_muted(&self, link: LinkId, now: Time) -> bool {
+        self.children.get(&link).is_some_and(|child| now < child.muted_until)
+    }
+
     /// Whether a usual feed's next parcel is only to be offered. Samples still go, so that audits keep covering a way that
     /// may be needed again at any moment.
     pub fn holds_back(&mut self, link: LinkId, bytes: u64, now: Time) -> bool {
@@ -196,6 +200,6 @@ impl Kept {
     fn send(&mut self, link: LinkId, out: &mut Outbox) {
         self.sent = (self.sent.0 + 1, out.now);
         out.count(Counter::DormantBytesSent, self.parcel.evidence_bytes + self.parcel.packet_bytes);
-        self.parcel.send(link, out);
+        Packed::clone(&self.parcel).send(link, out);
     }
 }

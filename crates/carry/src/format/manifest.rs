@@ -22,6 +22,23 @@ const ENVELOPE_BYTES: usize = rankcast_wire::SEAL_BYTES + 28;
 /// The shards of parity for about ten, at 1% loss.
 const USUAL_PARITY: usize = 3;
 
+/// What a frame of the manifest's kind is part of. It stands in the place of the head's generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Manifest = 0,
+    /// A preview's label, which is coded as a manifest is.
+    Label = 1,
+    /// A preview's roots, of which the head's index says how many there are.
+    Roots = 2,
+}
+
+impl Part {
+    pub fn of(head: Head) -> Option<Self> {
+        let part = [Self::Manifest, Self::Label, Self::Roots].get(usize::from(head.generation));
+        part.copied().filter(|_| head.kind == Kind::Manifest)
+    }
+}
+
 /// The frame length at which a manifest of `len` bytes takes the least of a link. Shorter shards make the parity smaller,
 /// and each needs a datagram.
 pub fn cheapest_frame(len: usize, framing: Framing) -> usize {
@@ -32,7 +49,7 @@ pub fn cheapest_frame(len: usize, framing: Framing) -> usize {
 
 /// The manifest's frames, which are as long as `frame_len` says for its length. The first starts with the label.
 pub fn frames(
-    serial: u32,
+    (serial, part): (u32, Part),
     label: &Label,
     voucher: &[u8],
     frame_len: impl FnOnce(usize) -> usize,
@@ -52,8 +69,9 @@ pub fn frames(
         let frames;
         (frames, rest) = rest.split_at_mut(all * frame_len);
         for (index, mut frame) in frames.chunks_mut(frame_len).enumerate() {
-            frame
-                .put_slice(&Head { kind: Kind::Manifest, generation: 0, index: index as u8, serial }.bytes());
+            frame.put_slice(
+                &Head { kind: Kind::Manifest, generation: part as u8, index: index as u8, serial }.bytes(),
+            );
             frame.put_u32_le(len as u32);
             frame.put_u8(block as u8);
             frame.put((&mut manifest).take(if index < data { shard_len } else { 0 }));

@@ -4,12 +4,15 @@
 //! and then the voucher. Unless the feed has top-ups, the manifest is erasure-coded, and so are
 //! small packets, where one lost frame would take more than the plan's spares. A narrow flight's
 //! packets are *inline*: they end the manifest, so that one parity serves for all.
+//!
+//! A relay may send a large flight's first generations ahead of the manifest, with a *preview*.
 
 mod frame;
 mod manifest;
 mod notice;
 mod pack;
 mod parcel;
+mod preview;
 mod request;
 mod serial;
 mod unpack;
@@ -20,7 +23,8 @@ pub(crate) use manifest::Evidence;
 pub(crate) use notice::Signal;
 pub use pack::Framing;
 pub(crate) use pack::{Draft, Packed, Sheet, pack};
-pub use parcel::{Label, Packet, Parcel};
+pub use parcel::{Label, Packet, Parcel, Rejoiner};
+pub(crate) use preview::{Preview, ahead};
 pub(crate) use request::FrameSet;
 pub(crate) use serial::{Newest, Serials};
 pub(crate) use unpack::Unpacker;

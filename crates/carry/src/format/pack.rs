@@ -10,7 +10,7 @@ use rankcast_topology::Link;
 use super::{
     FRAME_HEAD_BYTES, Label,
     frame::{Head, Kind},
-    manifest,
+    manifest::{self, Part},
 };
 
 /// Frame lengths that suit manifest shards: shorter ones waste heads, and longer ones waste parity.
@@ -73,9 +73,13 @@ pub struct Sheet {
 
 /// A [`Sheet`] that waits for its emission's serial.
 #[derive(Debug)]
-pub struct Draft {
-    packet_len: usize,
-    bytes: Vec<u8>,
+pub enum Draft {
+    Unnumbered {
+        packet_len: usize,
+        bytes: Vec<u8>,
+    },
+    /// It has gone ahead under a serial that its emission may not get.
+    Numbered(u32, Sheet),
 }
 
 impl Draft {
@@ -84,20 +88,29 @@ impl Draft {
         let stride = FRAME_HEAD_BYTES + packet_len;
         let mut bytes = vec![0; usize::from(width) * stride];
         let written = write(bytes.get_mut(FRAME_HEAD_BYTES..).unwrap_or_default(), stride);
-        (Self { packet_len, bytes }, written)
+        (Self::Unnumbered { packet_len, bytes }, written)
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.bytes.len()
+        match self {
+            Self::Unnumbered { bytes, .. } => bytes.len(),
+            Self::Numbered(_, sheet) => sheet.bytes.len(),
+        }
     }
 
-    pub fn number(self, serial: u32, generation: u8) -> Sheet {
-        let Self { packet_len, mut bytes } = self;
+    pub fn number(&mut self, serial: u32, generation: u8) -> Sheet {
+        let (packet_len, mut bytes) = match self {
+            Self::Unnumbered { packet_len, bytes } => (*packet_len, std::mem::take(bytes)),
+            Self::Numbered(given, sheet) if *given == serial => return sheet.clone(),
+            Self::Numbered(_, sheet) => (sheet.packet_len, sheet.bytes.to_vec()),
+        };
         for (frame, index) in bytes.chunks_mut(FRAME_HEAD_BYTES + packet_len).zip(0..=u8::MAX) {
             let head = Head { kind: Kind::Packets, generation, index, serial };
             frame[..FRAME_HEAD_BYTES].copy_from_slice(&head.bytes());
         }
-        Sheet { generation, packet_len, bytes: bytes.into() }
+        let sheet = Sheet { generation, packet_len, bytes: bytes.into() };
+        *self = Self::Numbered(serial, sheet.clone());
+        sheet
     }
 }
 
@@ -170,10 +183,14 @@ pub struct Packed {
 }
 
 impl Packed {
-    pub fn send(&self, link: rankcast_topology::LinkId, out: &mut rankcast_wire::Outbox) {
+    pub(super) fn bytes(frames: &[Bytes]) -> u64 {
+        frames.iter().map(|frame| frame.len() as u64).sum()
+    }
+
+    pub fn send(self, link: rankcast_topology::LinkId, out: &mut rankcast_wire::Outbox) {
         out.count(rankcast_wire::Counter::EvidenceBytesSent, self.evidence_bytes);
         out.count(rankcast_wire::Counter::PacketBytesSent, self.packet_bytes);
-        out.frames(link, self.frames.clone());
+        out.frames(link, self.frames);
     }
 }
 
@@ -182,9 +199,19 @@ pub fn pack(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framin
     if label.is_inline() {
         return inline(serial, label, voucher, sheets, framing);
     }
+    with_manifest(serial, label, voucher, packet_frames(serial, label, sheets, framing), framing)
+}
+
+pub(super) fn packet_frames(serial: u32, label: &Label, sheets: &[Sheet], framing: Framing) -> Vec<Bytes> {
     let mut packets = Vec::with_capacity(sheets.len() * label.packets.len());
     sheets.iter().for_each(|sheet| sheet.push_frames(serial, label.packets.clone(), framing, &mut packets));
-    with_manifest(serial, label, voucher, packets, framing)
+    packets
+}
+
+/// Shards as long as the packets' frames can go among them without breaking the run.
+pub(super) fn shard_frame_len(packets: &[Bytes], framing: Framing) -> usize {
+    let run_len = packets.first().map(Bytes::len).filter(|len| SHARD_FRAMES.contains(len));
+    run_len.unwrap_or(usize::from(framing.max_frame).min(*SHARD_FRAMES.end()))
 }
 
 fn inline(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing: Framing) -> Packed {
@@ -195,8 +222,13 @@ fn inline(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing:
             .clone()
             .for_each(|index| rest.extend_from_slice(&sheet.bytes[sheet.span(index)][FRAME_HEAD_BYTES..]));
     }
-    let frames =
-        manifest::frames(serial, label, &rest, |len| manifest::cheapest_frame(len, framing), framing);
+    let frames = manifest::frames(
+        (serial, Part::Manifest),
+        label,
+        &rest,
+        |len| manifest::cheapest_frame(len, framing),
+        framing,
+    );
     let bytes: usize = frames.iter().map(Bytes::len).sum();
     let packet_bytes = rest.len() - voucher.len();
     Packed { frames, evidence_bytes: (bytes - packet_bytes) as u64, packet_bytes: packet_bytes as u64 }
@@ -210,15 +242,15 @@ pub(super) fn with_manifest(
     packets: Vec<Bytes>,
     framing: Framing,
 ) -> Packed {
-    // Shards as long as the packets' frames can go among them without breaking the run.
-    let run_len = packets.first().map(Bytes::len).filter(|len| SHARD_FRAMES.contains(len));
-    let run = packets.iter().take_while(|frame| Some(frame.len()) == run_len).count();
-    let frame_len = run_len.unwrap_or(usize::from(framing.max_frame).min(*SHARD_FRAMES.end()));
-    let shards = manifest::frames(serial, label, voucher, |_| frame_len, framing);
+    let frame_len = shard_frame_len(&packets, framing);
+    let run = packets
+        .iter()
+        .take_while(|frame| frame.len() == frame_len && SHARD_FRAMES.contains(&frame_len))
+        .count();
+    let shards = manifest::frames((serial, Part::Manifest), label, voucher, |_| frame_len, framing);
     let between = (run / shards.len()).min(SHARD_SPACING - 1);
 
-    let bytes = |frames: &[Bytes]| frames.iter().map(|frame| frame.len() as u64).sum();
-    let (evidence_bytes, packet_bytes) = (bytes(&shards), bytes(&packets));
+    let (evidence_bytes, packet_bytes) = (Packed::bytes(&shards), Packed::bytes(&packets));
     let mut frames = Vec::with_capacity(shards.len() + packets.len());
     let mut packets = packets.into_iter();
     for shard in shards {

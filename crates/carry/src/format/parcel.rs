@@ -1,16 +1,17 @@
 //! A whole parcel, for tools that read or rewrite traffic.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use rankcast_plan::StageId;
-use rankcast_topology::Signed;
-use rankcast_wire::FlightHeader;
+use rankcast_topology::{LinkId, Signed};
+use rankcast_wire::{Action, FlightHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Frame, Framing, Sheet, Unpacker,
     frame::{Head, Kind},
+    manifest::Part,
     pack::{pack, with_manifest},
 };
 
@@ -55,17 +56,24 @@ impl Packet {
     pub(crate) fn by_generation(
         packets: &mut [Self],
     ) -> impl Iterator<Item = (u8, impl ExactSizeIterator<Item = (u8, Bytes)>)> {
+        Self::runs(packets).map(|(generation, run)| (generation, Self::take_all(run)))
+    }
+
+    /// Each generation's packets.
+    pub(crate) fn runs(packets: &mut [Self]) -> impl Iterator<Item = (u8, &mut [Self])> {
         if !packets.is_sorted_by_key(|packet| packet.generation) {
             packets.sort_by_key(|packet| packet.generation);
         }
-        let take = |packet: &mut Self| (packet.index, std::mem::take(&mut packet.bytes));
-        let runs = packets.chunk_by_mut(|a, b| a.generation == b.generation);
-        runs.map(move |run| (run[0].generation, run.iter_mut().map(take)))
+        packets.chunk_by_mut(|a, b| a.generation == b.generation).map(|run| (run[0].generation, run))
+    }
+
+    pub(crate) fn take_all(packets: &mut [Self]) -> impl ExactSizeIterator<Item = (u8, Bytes)> {
+        packets.iter_mut().map(|packet| (packet.index, std::mem::take(&mut packet.bytes)))
     }
 }
 
 /// The slice of one emission that goes down one link. A node sends each in one
-/// [`rankcast_wire::Action::Frames`].
+/// [`rankcast_wire::Action::Frames`], but for what goes ahead. [`Rejoiner`] undoes that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parcel {
     /// Tells its frames from those of the sender's other emissions.
@@ -139,5 +147,35 @@ impl Parcel {
                 out[usize::from(packet.index) * stride..][..size.1].copy_from_slice(&packet.bytes);
             }
         })
+    }
+}
+
+/// Holds back what a relay sends ahead, so that each parcel leaves whole.
+#[derive(Debug, Default)]
+pub struct Rejoiner(BTreeMap<(u32, LinkId), Vec<Bytes>>);
+
+impl Rejoiner {
+    /// Some never get their manifest.
+    const MOST_OPEN: usize = 64;
+
+    /// Takes the runs with a preview out of `actions`, and puts their packets with their manifest when that comes.
+    pub fn rejoin(&mut self, actions: &mut Vec<Action>) {
+        actions.retain_mut(|action| {
+            let Action::Frames { link, frames } = action else { return true };
+            let Some(head) = frames.first().and_then(|frame| Head::parse(frame)) else { return true };
+            let parcel = (head.serial, *link);
+            match Part::of(head) {
+                None => {}
+                Some(Part::Manifest) => drop(frames.splice(..0, self.0.remove(&parcel).unwrap_or_default())),
+                Some(Part::Label | Part::Roots) => {
+                    let packets = frames.drain(..).filter(|frame| !Parcel::is_manifest(frame));
+                    self.0.entry(parcel).or_default().extend(packets);
+                }
+            }
+            !frames.is_empty()
+        });
+        while self.0.len() > Self::MOST_OPEN {
+            self.0.pop_first();
+        }
     }
 }

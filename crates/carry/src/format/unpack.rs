@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rankcast_wire::FlightHeader;
 
 use super::{
-    Evidence, Frame, KEEPING_BYTES, Label, Packet,
+    Evidence, Frame, KEEPING_BYTES, Label, Packet, Preview,
     frame::Kind,
-    manifest::{Block, Shards},
+    manifest::{Block, Part, Shards},
     pack::packets_per_frame,
 };
 use crate::generations::Generations;
@@ -22,11 +22,15 @@ pub struct Unpacker {
     early: Vec<Frame>,
     early_bytes: usize,
     contents: Option<Contents>,
+    /// Until the manifest's label is accepted.
+    preview: Option<Box<Preview>>,
 }
 
 /// What the label promises.
 #[derive(Debug)]
 struct Contents {
+    /// The label, while it is only a preview's.
+    previewed: Option<Label>,
     slice: Range<u8>,
     /// For each generation of the flight, if the parcel has it.
     rows: Vec<Option<Row>>,
@@ -47,7 +51,16 @@ impl Unpacker {
     pub fn push(&mut self, frame: Frame, packets: &mut Vec<Packet>) -> Option<()> {
         match (frame.head.kind, &mut self.contents) {
             (Kind::Manifest, _) if self.evidence_taken => {}
-            (Kind::Manifest, _) => self.shards.insert(frame)?,
+            (Kind::Manifest, _) => match Part::of(frame.head)? {
+                Part::Manifest => self.shards.insert(frame)?,
+                Part::Label => self.preview.get_or_insert_default().label.insert(frame)?,
+                Part::Roots => self.preview.get_or_insert_default().add_roots(frame)?,
+            },
+            (_, Some(contents)) if contents.previewed.is_some() => {
+                let preview = self.preview.get_or_insert_default();
+                preview.packet_bytes += frame.body.len() + KEEPING_BYTES;
+                contents.push(frame, &mut preview.packets)?;
+            }
             (_, Some(contents)) => contents.push(frame, packets)?,
             (_, None) => {
                 self.early_bytes += frame.body.len() + KEEPING_BYTES;
@@ -67,8 +80,46 @@ impl Unpacker {
         self.shards.is_whole()
     }
 
-    /// Accepts the label, and gives the packets that came before it. The header's code must be valid.
+    /// The label of a preview, once all of it has come.
+    pub fn preview_label(&self) -> Option<Option<Label>> {
+        self.preview.as_ref().filter(|it| it.label.is_whole()).map(|it| it.label.label())
+    }
+
+    /// Accepts a preview's label. Its packets can then be looked at, but are given only with the manifest.
+    pub fn open_preview(&mut self, label: Label, header: &FlightHeader) {
+        let Some(mut preview) = self.preview.take_if(|_| !label.is_inline()) else { return };
+        preview.packet_bytes = self.early_bytes;
+        let contents = self.lay_out(&label, header, &mut preview.packets);
+        (self.contents, self.preview) =
+            (Some(Contents { previewed: Some(label), ..contents }), Some(preview));
+    }
+
+    pub fn preview(&self) -> Option<&Preview> {
+        self.preview.as_deref()
+    }
+
+    /// Whether a manifest's label bears out any preview's. It may cover fewer generations.
+    pub fn allows(&self, label: &Label) -> bool {
+        let previewed = self.contents.as_ref().and_then(|contents| contents.previewed.as_ref());
+        previewed.is_none_or(|it| {
+            *it == Label { generations: label.generations | it.generations, ..label.clone() }
+        })
+    }
+
+    /// Accepts a label that it [allows](Unpacker::allows), and gives the packets that came before it. The header's code must be valid.
     pub fn open(&mut self, label: &Label, header: &FlightHeader, packets: &mut Vec<Packet>) {
+        let Some((contents, mut preview)) = self.contents.as_mut().zip(self.preview.take()) else {
+            self.contents = Some(self.lay_out(label, header, packets));
+            return;
+        };
+        let covered = Generations(label.generations);
+        (0..).zip(&mut contents.rows).filter(|&(at, _)| !covered.has(at)).for_each(|(_, row)| *row = None);
+        preview.packets.retain(|packet| covered.has(packet.generation));
+        preview.packets.append(packets);
+        (*packets, contents.previewed) = (preview.packets, None);
+    }
+
+    fn lay_out(&mut self, label: &Label, header: &FlightHeader, packets: &mut Vec<Packet>) -> Contents {
         let row = |(generation, batch): (u8, &rankcast_wire::GenerationInfo)| {
             let packet_len = header.code.packet_len(batch.len as usize);
             let per_frame = packets_per_frame(label.packets.len(), packet_len, label.max_frame);
@@ -79,8 +130,13 @@ impl Unpacker {
             })
         };
         let rows = (0..Generations::MOST).zip(&header.generations).map(row).collect();
-        let mut contents =
-            Contents { slice: label.packets.clone(), rows, bundles: BTreeMap::new(), bundle_bytes: 0 };
+        let mut contents = Contents {
+            previewed: None,
+            slice: label.packets.clone(),
+            rows,
+            bundles: BTreeMap::new(),
+            bundle_bytes: 0,
+        };
         if label.is_inline() {
             contents.take_inline(&mut self.shards, packets);
         }
@@ -88,7 +144,8 @@ impl Unpacker {
         for frame in mem::take(&mut self.early) {
             contents.push(frame, packets);
         }
-        (self.contents, self.early_bytes) = (Some(contents), 0);
+        self.early_bytes = 0;
+        contents
     }
 
     /// The evidence, once, when all of it has come.
@@ -98,7 +155,10 @@ impl Unpacker {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.shards.held_bytes() + self.early_bytes + self.contents.as_ref().map_or(0, |c| c.bundle_bytes)
+        self.shards.held_bytes()
+            + self.preview.as_ref().map_or(0, |preview| preview.held_bytes())
+            + self.early_bytes
+            + self.contents.as_ref().map_or(0, |c| c.bundle_bytes)
     }
 }
 

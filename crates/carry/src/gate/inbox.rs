@@ -11,7 +11,7 @@ use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::FlightId;
 use crate::{
-    format::{Packet, Unpacker},
+    format::{Packet, Preview, Unpacker},
     generations::Generations,
     top_up::Asking,
 };
@@ -34,7 +34,7 @@ impl Slot {
     /// Whether a top-up could bring it anything of use.
     pub fn is_lacking(&self) -> bool {
         match &self.state {
-            State::Unlabelled | State::AwaitingPlan => true,
+            State::Unlabelled | State::Previewed(_) | State::AwaitingPlan => true,
             State::Placed(place) => !place.awaited().is_empty(),
             State::Refused => false,
         }
@@ -50,6 +50,8 @@ impl Slot {
 pub enum State {
     #[default]
     Unlabelled,
+    /// A preview's label has come, and no manifest. If the label was accepted, these are its flight and feed.
+    Previewed(Option<(FlightId, usize)>),
     AwaitingPlan,
     Placed(Place),
     Refused,
@@ -153,6 +155,10 @@ impl Inbox {
         self.sweep(out);
     }
 
+    pub fn preview(&self, serial: u32) -> Option<&Preview> {
+        self.slots.get(&serial)?.unpacker.preview()
+    }
+
     pub fn awaiting_plan(&self) -> Vec<u32> {
         let waits = |serial: &u32| {
             self.slots.get(serial).is_some_and(|slot| matches!(slot.state, State::AwaitingPlan))
@@ -168,7 +174,7 @@ impl Inbox {
             let Some(slot) = self.slots.remove(&serial) else { continue };
             self.held_bytes -= slot.unpacker.held_bytes();
             self.asking.forget(serial);
-            if matches!(slot.state, State::Unlabelled | State::AwaitingPlan) {
+            if matches!(slot.state, State::Unlabelled | State::Previewed(_) | State::AwaitingPlan) {
                 out.count(Counter::ParcelsDropped, 1);
             }
         }

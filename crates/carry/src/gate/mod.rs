@@ -5,7 +5,7 @@
 //! opened. A relay refuses its packets, and a receiver lets them pass to be checked.
 //!
 //! They also wait for the whole of their manifest. So the sender has sealed a voucher for every packet that
-//! passes, and one that sends no voucher has only withheld.
+//! passes, and one that sends no voucher has only withheld. Meanwhile a relay may look at those that have a preview.
 
 mod inbox;
 mod lateness;
@@ -32,7 +32,7 @@ use self::{
 use crate::{
     Tallies,
     dormant::Calls,
-    format::{Evidence, Frame, Label, Packet, Signal, Unpacker},
+    format::{Evidence, Frame, Label, Packet, Preview, Signal, Unpacker},
     generations::Generations,
     progress::Progress,
     route::Route,
@@ -84,11 +84,20 @@ pub struct Opened {
     pub route: Arc<Route>,
 }
 
+/// A parcel of which more has come ahead of its manifest. See [`Gate::preview`].
+#[derive(Clone, Copy, Debug)]
+pub struct Previewed {
+    pub flight: FlightId,
+    pub parcel: ParcelId,
+    link: LinkId,
+}
+
 /// What came through the gate.
 #[derive(Debug, Default)]
 pub struct Passed {
     pub opened: Vec<Opened>,
     pub arrivals: Vec<Arrival>,
+    pub previewed: Vec<Previewed>,
     pub missing: Vec<MissingPlan>,
 }
 
@@ -204,8 +213,8 @@ impl Gate {
         passed: &mut Passed,
         out: &mut Outbox,
     ) {
-        if matches!(slot.state, State::Unlabelled) && slot.unpacker.has_manifest() {
-            slot.state = match slot.unpacker.label() {
+        if matches!(slot.state, State::Unlabelled | State::Previewed(_)) && slot.unpacker.has_manifest() {
+            slot.state = match slot.unpacker.label().filter(|label| slot.unpacker.allows(label)) {
                 Some(label) => match self.admit_header(link, inbox, &label, passed, out) {
                     Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets, out),
                     Err(state) => state,
@@ -216,6 +225,16 @@ impl Gate {
                 slot.unpacker = Unpacker::default();
                 out.count(Counter::ParcelsDropped, 1);
             }
+        }
+        if matches!(slot.state, State::Unlabelled)
+            && let Some(label) = slot.unpacker.preview_label()
+        {
+            let place =
+                label.and_then(|it| self.place_preview(link, inbox, it, &mut slot.unpacker, passed, out));
+            slot.state = State::Previewed(place);
+        }
+        if let State::Previewed(Some((flight, feed))) = slot.state {
+            passed.previewed.push(Previewed { flight, parcel: ParcelId { feed, serial: slot.serial }, link });
         }
         let State::Placed(place) = &mut slot.state else { return };
         let evidence = slot.unpacker.take_evidence();
@@ -239,6 +258,30 @@ impl Gate {
                 packets,
             });
         }
+    }
+
+    /// Returns the flight and the feed of a preview's label, if a stage of this node can use it.
+    fn place_preview(
+        &mut self,
+        link: LinkId,
+        inbox: &mut Inbox,
+        label: Label,
+        unpacker: &mut Unpacker,
+        passed: &mut Passed,
+        out: &mut Outbox,
+    ) -> Option<(FlightId, usize)> {
+        self.window.serving().find(|route| !route.stages.is_empty())?;
+        let header = self.admit_header(link, inbox, &label, passed, out).ok()?;
+        let fresh = self.window.get(&header)?;
+        let feed =
+            feed_of(&fresh.route, link, &label).filter(|&feed| !fresh.route.feeds[feed].is_dormant())?;
+        unpacker.open_preview(label, fresh.terms.header());
+        Some((fresh.id, feed))
+    }
+
+    /// What has come of a parcel, unless its manifest has.
+    pub fn preview(&self, Previewed { parcel, link, .. }: Previewed) -> Option<&Preview> {
+        self.inboxes.get(&link)?.preview(parcel.serial)
     }
 
     /// Brings a label's header into the window, and returns its hash. Only a verified header is

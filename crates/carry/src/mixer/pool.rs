@@ -2,12 +2,18 @@
 
 use bytes::Bytes;
 use rankcast_codec::{Rank, Shape};
-use rankcast_evidence::{Input, Intake, Mix, Terms, Voucher};
+use rankcast_evidence::{Input, Intake, Mix, Tentative, Terms, Voucher};
 use rankcast_plan::Feed;
+use rankcast_topology::Hash;
 use rankcast_wire::Time;
 use smallvec::SmallVec;
 
-use crate::{format::Draft, gate::ParcelId, route::OwnStage};
+use super::premix::premix;
+use crate::{
+    format::{Draft, Packet, Sheet},
+    gate::ParcelId,
+    route::OwnStage,
+};
 
 /// What a pool keeps beside the packets that the plan counts on.
 #[derive(Debug)]
@@ -27,6 +33,10 @@ pub struct Pool {
     intakes: SmallVec<[(ParcelId, Intake); 1]>,
     /// What it has made of them ahead of its emission.
     mixed: Option<(Draft, Mix)>,
+    /// What it has made of a preview, until any voucher comes.
+    tentative: Option<(Draft, Tentative)>,
+    /// Whether a tentative mix of rank n has been confirmed. Its packets were never pooled.
+    is_confirmed: bool,
     rank: Rank,
     need: usize,
     /// Below rank n: the packets that the plan counts on from each feed. One feed's spares must not pass
@@ -58,6 +68,8 @@ impl Pool {
             n: shape.n,
             intakes: SmallVec::new(),
             mixed: None,
+            tentative: None,
+            is_confirmed: false,
             rank,
             need: stage.need.min(shape.n),
             flows: flows.filter(|_| stage.need < shape.n).collect(),
@@ -74,7 +86,9 @@ impl Pool {
             let intakes = self.intakes.iter().filter(|(parcel, _)| parcel.feed == feed);
             intakes.map(|(_, intake)| intake.count()).sum::<usize>() >= flow
         };
-        self.rank.is_full() || self.rank.rank() >= self.need && self.flows.iter().all(brought)
+        self.is_confirmed
+            || self.rank.is_full()
+            || self.rank.rank() >= self.need && self.flows.iter().all(brought)
     }
 
     /// Whether it has no use for more.
@@ -90,6 +104,45 @@ impl Pool {
     /// Since when it has had something new to emit.
     pub fn since(&self) -> Option<Time> {
         self.since
+    }
+
+    /// Mixes one feed's packets unchecked, if they are all that it needs and it has no others. Returns whether it has
+    /// such a mix.
+    pub fn premix(
+        &mut self,
+        stage: (&Terms, &OwnStage),
+        generation: u8,
+        parent: (usize, Hash),
+        packets: &[Packet],
+    ) -> bool {
+        let is_plain = self.need == self.n && matches!(self.extra, Extra::Nothing);
+        if is_plain && self.tentative.is_none() && self.intakes.is_empty() {
+            self.tentative = premix(stage, generation, parent, packets);
+        }
+        self.tentative.is_some()
+    }
+
+    /// Keeps any tentative mix that the voucher bears out, and is then full. It forgets any other.
+    pub fn confirm(&mut self, parcel: ParcelId, voucher: &Voucher, generation: u8, now: Time) {
+        if let Some((draft, tentative)) = self.tentative.take()
+            && let Some(mix) = tentative.confirm(voucher)
+            && self.intake(parcel, voucher, generation).is_some()
+        {
+            (self.mixed, self.is_confirmed) = (Some((draft, mix)), true);
+            self.note_news(now);
+        }
+    }
+
+    /// The root of what it has mixed ahead of its emission, tentatively or not.
+    pub fn root(&self) -> Option<Hash> {
+        let tentative = || self.tentative.as_ref().map(|(_, tentative)| tentative.root());
+        self.mixed.as_ref().map(|(_, mix)| mix.root()).or_else(tentative)
+    }
+
+    /// The packets under [`Pool::root`].
+    pub fn sheet(&mut self, serial: u32, generation: u8) -> Option<Sheet> {
+        let tentative = self.tentative.as_mut().map(|(draft, _)| draft);
+        Some(self.mixed.as_mut().map(|(draft, _)| draft).or(tentative)?.number(serial, generation))
     }
 
     /// Checks packets against the voucher and keeps them, until it is full. Hashing is most of a relay's
@@ -174,7 +227,7 @@ impl Pool {
         let before = self.intakes.len();
         self.intakes.retain(|(parcel, intake)| keep(*parcel, intake));
         if self.intakes.len() < before {
-            self.mixed = None;
+            (self.mixed, self.is_confirmed) = (None, false);
             self.rank.clear();
             let packets = self.intakes.iter().flat_map(|(_, intake)| intake.packets());
             self.packets = packets.map(|(_, packet)| self.rank.insert(packet)).count();
@@ -186,7 +239,7 @@ impl Pool {
     }
 
     fn worth(&self) -> usize {
-        self.rank.rank() + self.unvouched().len()
+        if self.is_confirmed { self.n } else { self.rank.rank() + self.unvouched().len() }
     }
 
     /// Mixes now if it can, while the packets are in the cache, and lets go of them. With several parents it waits, as one's
@@ -226,6 +279,7 @@ impl Pool {
     pub fn held_bytes(&self) -> usize {
         let unmixed = (self.packets + self.unvouched().len()) * self.packet_len;
         self.mixed.as_ref().map_or(unmixed, |(draft, _)| draft.held_bytes())
+            + self.tentative.as_ref().map_or(0, |(draft, _)| draft.held_bytes())
     }
 }
 

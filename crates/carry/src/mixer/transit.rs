@@ -10,6 +10,7 @@ use rankcast_wire::{Counter, Outbox, Time};
 
 use super::{
     Noticed,
+    cut_through::CutThrough,
     decoding::{Decoded, Decoding},
     pool::Pool,
     sampling::Sampling,
@@ -19,7 +20,7 @@ use crate::{
     Tallies,
     dormant::Calls,
     flights::InFlight,
-    format::{Evidence, Packet, Sheet},
+    format::{Draft, Evidence, Packet, Preview, Sheet},
     gate::{Arrival, ParcelId},
     generations::Generations,
     outlet::{Emitted, Outlet},
@@ -48,6 +49,8 @@ pub struct Transit {
     vetting: Option<Vetting>,
     /// For each of the route's stages, a pool for each generation that it may still emit.
     pools: Vec<Vec<Option<Pool>>>,
+    /// One for each of the route's stages.
+    cut_through: Vec<CutThrough>,
     handled: Generations,
 }
 
@@ -59,6 +62,7 @@ impl Transit {
         };
         Self {
             pools: route.stages.iter().map(pools).collect(),
+            cut_through: route.stages.iter().map(|_| CutThrough::Waiting).collect(),
             progress,
             vetting: Some(Vetting::new(terms.clone())),
             handled: Generations::NONE,
@@ -73,6 +77,26 @@ impl Transit {
         self.progress.note(parcel.feed, generations, finished);
         if let Some(stage) = self.wanting(parcel.feed, generations) {
             self.take(stage, parcel, evidence.map(Evidence::into_voucher), packets, relay);
+        }
+    }
+
+    /// Mixes what it can of a parcel whose manifest has yet to come, generation after generation.
+    pub fn preview(&mut self, feed: usize, Preview { roots, packets, .. }: &Preview) {
+        let mut stages = self.route.stages.iter().zip(&mut self.pools);
+        let Some((stage, pools)) = stages.find(|(stage, _)| stage.feeds.contains(&feed)) else { return };
+        for ((generation, &root), pool) in (0..).zip(roots).zip(pools) {
+            let premix =
+                |pool: &mut Pool| pool.premix((&self.terms, stage), generation, (feed, root), packets);
+            if !pool.as_mut().is_some_and(premix) {
+                return;
+            }
+        }
+    }
+
+    /// Sends what its stages have mixed to the children that take it ahead of a statement.
+    pub fn send_ahead(&mut self, outlet: &mut Outlet, down: &BTreeSet<LinkId>, out: &mut Outbox) {
+        for (stage, (cut_through, pools)) in self.cut_through.iter_mut().zip(&mut self.pools).enumerate() {
+            cut_through.advance((&self.terms, &self.route, stage), pools, (outlet, down), out);
         }
     }
 
@@ -104,19 +128,23 @@ impl Transit {
             Some(Err(Flaw::Conflict)) | None => return,
         };
         let mut false_packets = 0;
-        for (generation, packets) in Packet::by_generation(&mut packets) {
+        for (generation, packets) in Packet::runs(&mut packets) {
             let pool = self.pools[stage].get_mut(usize::from(generation)).and_then(Option::as_mut);
             false_packets +=
-                match (voucher.filter(|voucher| voucher.statement().mixed(generation).is_some()), pool) {
+                match (voucher.and_then(|it| Some((it, it.statement().mixed(generation)?.root))), pool) {
                     (Some(_), None) => 0,
-                    (Some(voucher), Some(pool)) => {
-                        let false_packets = pool.add(parcel, voucher, generation, packets, now);
-                        pool.mix_early(&self.terms, &self.route.stages[stage], generation);
+                    (Some((voucher, root)), Some(pool)) => {
+                        let plan = &self.route.stages[stage];
+                        pool.premix((&self.terms, plan), generation, (parcel.feed, root), packets);
+                        pool.confirm(parcel, voucher, generation, now);
+                        let false_packets =
+                            pool.add(parcel, voucher, generation, Packet::take_all(packets), now);
+                        pool.mix_early(&self.terms, plan, generation);
                         false_packets
                     }
                     (None, None) => packets.len(),
                     (None, Some(pool)) => {
-                        packets.inspect(|(_, packet)| pool.add_unvouched(packet, now)).count()
+                        packets.iter().inspect(|packet| pool.add_unvouched(&packet.bytes, now)).count()
                     }
                 };
         }
@@ -216,10 +244,9 @@ impl Transit {
         relay: &mut Relay,
     ) -> Option<(Emitted, Generations)> {
         let Relay { outlet, decoding, noticed, out, .. } = relay;
-        let (plan, serial) =
-            (&self.route.stages[stage], outlet.serials.next(self.route.plan.plan.turn.place, stage));
+        let plan = &self.route.stages[stage];
         let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
-        let (mut sheets, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
+        let (mut drafts, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
         for generation in generations.iter() {
             let Some(pool) = &mut self.pools[stage][usize::from(generation)] else { continue };
             let decoded =
@@ -228,25 +255,25 @@ impl Transit {
                 if let Some((draft, mix)) = pool.mix(&self.terms, plan, generation)
                     && emitter.add(mix)
                 {
-                    sheets.push(draft.number(serial, generation));
+                    drafts.push((generation, draft));
                 }
                 continue;
             };
-            sheets.push(Sheet::new(
-                serial,
-                generation,
-                (plan.width, pool.packet_len()),
-                |packets, stride| {
-                    emitter.mix_source(generation, coded, packets, stride);
-                },
-            ));
+            let mix = |packets: &mut [u8], stride| emitter.mix_source(generation, coded, packets, stride);
+            drafts.push((generation, Draft::new((plan.width, pool.packet_len()), mix).0));
             whole.push(generation);
             if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
                 let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
                 noticed.tainted.push(Tainted { terms, batch, rank, trails });
             }
         }
-        Some((Emitted { serial, emission: emitter.sign()?, sheets }, whole.into_iter().collect()))
+        let emission = emitter.sign()?;
+        let ahead = self.cut_through[stage].finish(emission.statement());
+        outlet.unsigned.credit(ahead.is_some().into());
+        let next = || outlet.serials.next(self.route.plan.plan.turn.place, stage);
+        let serial = ahead.as_ref().map_or_else(next, |ahead| ahead.serial);
+        let sheets = drafts.iter_mut().map(|(generation, draft)| draft.number(serial, *generation)).collect();
+        Some((Emitted { serial, emission, sheets, ahead }, whole.into_iter().collect()))
     }
 
     /// Counts an emission.

@@ -1,5 +1,6 @@
 //! Real senders, mixers and collectors over hand-made plans.
 
+mod cut_through;
 mod floods;
 mod format;
 mod late;

@@ -435,6 +435,15 @@ impl Net {
         told.iter().for_each(|name| self.hand(name, Input::Plan(self.plan.clone())));
     }
 
+    /// Moves every node to the same plan with cut-through.
+    pub fn cut_through(&mut self) {
+        let mut plan = self.plan.plan.whole();
+        plan.extensions.cuts_through = true;
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
+        let names = Vec::from_iter(self.nodes.keys().map(|&node| self.plan.mesh.node_name(node)));
+        self.replan(&Vec::from_iter(names.iter().map(String::as_str)));
+    }
+
     pub fn tamper(
         &mut self,
         (from, to): (&str, &str),

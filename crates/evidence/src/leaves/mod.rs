@@ -40,9 +40,20 @@ pub(crate) struct Tree {
 
 impl Tree {
     pub fn over<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut leaves = Vec::with_capacity(packets.size_hint().0 * HASH);
-        hash_all(format, hashing::LEAF, packets.enumerate(), |hashes| leaves.extend_from_slice(hashes));
-        Self::of_leaves(format, leaves)
+        Self::beside(format, packets, &[]).0
+    }
+
+    /// The tree over `packets`, and from the same passes the leaves of `others`, which come with their indices.
+    pub fn beside<'a>(
+        format: Format,
+        packets: impl Iterator<Item = &'a [u8]>,
+        others: &[(u8, &'a [u8])],
+    ) -> (Self, Vec<u8>) {
+        let all = packets.enumerate().chain(others.iter().map(|&(index, packet)| (index.into(), packet)));
+        let mut leaves = SmallVec::<[u8; 128 * HASH]>::new();
+        hash_all(format, hashing::LEAF, all, |hashes| leaves.extend_from_slice(hashes));
+        let (own, others) = leaves.split_at(leaves.len() - others.len() * HASH);
+        (Self::of_leaves(format, own.to_vec()), others.to_vec())
     }
 
     pub fn of_leaves(format: Format, leaves: Vec<u8>) -> Self {

@@ -1,6 +1,7 @@
 //! A relay's mix of one generation.
 
 use rankcast_plan::StageId;
+use rankcast_topology::Hash;
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
@@ -64,5 +65,10 @@ impl Mix {
         });
         let tree = Step::new(terms, stage, generation, roots).mix(&packets, out, stride);
         Some(Self { stage, generation, inputs, tree })
+    }
+
+    /// The root over the packets that it made.
+    pub fn root(&self) -> Hash {
+        self.tree.root
     }
 }

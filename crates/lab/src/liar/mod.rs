@@ -15,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use rankcast_carry::Rejoiner;
 use rankcast_plan::Plan;
 use rankcast_protocol::{Input, Machine, Output, PlanMessage};
 use rankcast_topology::{LinkId, Signed, StreamId};
@@ -47,6 +48,7 @@ pub fn wrap(
         },
         stream,
         choices: Choices::default(),
+        rejoiner: Rejoiner::default(),
         parcels: Parcels::default(),
         confessions: Confessions::default(),
         top_ups: TopUps::default(),
@@ -115,6 +117,7 @@ struct Lying {
     relay: Relay,
     stream: Option<StreamId>,
     choices: Choices,
+    rejoiner: Rejoiner,
     parcels: Parcels,
     confessions: Confessions,
     top_ups: TopUps,
@@ -131,6 +134,7 @@ impl Machine for Lying {
             self.confessions.amend(&mut out.io.actions);
         }
         if let Some(stream) = self.stream {
+            self.rejoiner.rejoin(&mut out.io.actions);
             withhold::drop_data(&self.relay, stream, &mut out.io.actions);
             self.parcels.rewrite(&self.relay, &mut self.choices, &mut self.confessions, out);
             repairs::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);

@@ -155,11 +155,12 @@ fn line(hops: usize, rate: u32, mbit: Option<f64>) -> Mesh {
 
 #[test]
 fn a_long_path_keeps_flights_small() {
-    let largest = |hops| {
-        let mesh = line(hops, 500, None);
+    let largest = |hops, mbit| {
+        let mesh = line(hops, 500, mbit);
         only(&plan_under(&mesh, &Conditions::default())).largest_flight(&mesh)
     };
-    assert_eq!([2, 4, 12].map(largest), [32, 16, 5]);
+    assert_eq!([2, 4, 12].map(|hops| largest(hops, Some(10_000.0))), [32, 16, 5]);
+    assert_eq!([2, 4, 12, 24].map(|hops| largest(hops, None)), [32, 16, 16, 8], "uncapped ones cut through");
 }
 
 #[test]
