@@ -131,8 +131,7 @@ def main() -> None:
         command.add_argument("--rate", type=int, default=100, help="the busier stream's declared rate")
         command.add_argument("--offered", type=float, default=1, help="scales the load, but not the topology")
         # On, it checks flights that take turns among narrow links. Off by default, as most meshes have room.
-        # Turn it on after a change to planning. The gain was not measured: journal/outside-checks.md has runs
-        # with it.
+        # Turn it on after a change to planning. See journal/outside-checks.md.
         command.add_argument("--turns", action="store_true", help="a mesh so full that it needs a rota")
         # On, it checks receipts, addresses, replies and automatic failover. Off by default, as the rules on
         # room, states and deadlines need readers that get every batch. Turn it on after a change to any of

@@ -16,8 +16,8 @@ pub struct ApiConfig {
     pub operate: Vec<Principal>,
     /// The TCP listener, if there is one.
     // On, clients on other machines can connect. Off by default, as it opens a port and needs certificates.
-    // Turn it on for such clients, and for those that fail over to another machine. The gain was not
-    // measured: journal/operations.md has what setting it up showed.
+    // Turn it on for such clients, and for those that fail over to another machine. See
+    // journal/operations.md.
     pub tls: Option<TlsConfig>,
 }
 

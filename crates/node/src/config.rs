@@ -16,8 +16,7 @@ pub struct Config {
     pub threads: Option<NonZeroU8>,
     /// Where to serve `/metrics` and `/health`, if anywhere.
     // On, a node can be watched without a monitor. Off by default, as the port has no login or TLS. Turn it
-    // on where Prometheus scrapes, on a network that you trust. The gain was not measured. See
-    // journal/alerts.md.
+    // on where Prometheus scrapes, on a network that you trust. See journal/alerts.md.
     pub metrics: Option<SocketAddr>,
     /// Behind a one-to-one NAT: for an address in the topology, the one on this machine that it leads to.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -27,7 +26,7 @@ pub struct Config {
     pub api: ApiConfig,
     /// The web console, which is of most use on a monitor.
     // On, a browser shows the mesh. Off by default, as it opens a port that most nodes do not need. Turn it
-    // on at monitors. The gain was not measured. See journal/operations.md.
+    // on at monitors. See journal/operations.md.
     pub console: Option<ConsoleConfig>,
 }
 

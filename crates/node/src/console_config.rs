@@ -12,8 +12,7 @@ pub struct ConsoleConfig {
     pub listen: SocketAddr,
     /// TLS and a login.
     // On, other machines can reach the console. Off by default, as it needs a certificate and a password.
-    // Turn it on when operators do not work at the monitor. The gain was not measured, and has no journal
-    // entry.
+    // Turn it on when operators do not work at the monitor.
     pub remote: Option<RemoteConsole>,
 }
 

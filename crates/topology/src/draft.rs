@@ -39,8 +39,8 @@ pub struct Draft {
     pub retention_s: u32,
     /// The form of statements: that of the version before, or the newest for a first version.
     // A newer format stays off in a running mesh, since older nodes could not read its topology. It brings
-    // the fixes that change what crosses the mesh, so turn it on once every node is upgraded. The gain as a
-    // whole was not measured. See journal/operations.md.
+    // the fixes that change what crosses the mesh, so turn it on once every node is upgraded.
+    // See journal/operations.md.
     pub format: Option<Format>,
     /// Who replaces a failed writer: as in the version before, or `auto` for a first version of format 5.
     #[serde(default, deserialize_with = "text::some_word")]
@@ -116,8 +116,7 @@ pub struct Node {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub groups: Vec<String>,
     // On, plans avoid the node, so that stopping it stalls nobody. Off by default, as its capacity would go
-    // unused. Turn it on before removing a relay, or while one is in doubt. The gain was not measured:
-    // journal/planner.md has the stall at a relay's death.
+    // unused. Turn it on before removing a relay, or while one is in doubt. See journal/planner.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
     /// The most memory that it fills with batches for those who are behind.
@@ -144,12 +143,11 @@ pub struct Link {
     #[serde(default = "defaults::mtu")]
     pub mtu: u16,
     // On, routers can put the link's datagrams first. Off by default, as a mark means what each network makes
-    // of it. Turn it on where a shared line has a class for control traffic. The gain was not measured, and
-    // has no journal entry.
+    // of it. Turn it on where a shared line has a class for control traffic.
     #[serde(default)]
     pub dscp: u8,
     // As a node's `drained`: off so that the link is used, and on before it is removed or while it is bad.
-    // The gain was not measured. See journal/planner.md.
+    // See journal/planner.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
     // On, an idle receiver moves a tenth of the bytes. Off by default, as `silent` comes 15 s later, and a command after

@@ -43,12 +43,11 @@ class Subscriber:
         consumer: str | None = None,
     ) -> None:
         # `headers` is off by default, as the receiver has checked each batch, and a header adds bytes to
-        # each. Turn it on for an archive that a third party can check later. The gain was not measured, and
-        # has no journal entry.
-        # `timely` is current sooner after a long outage. It is off by default, as it gives up batches. Turn
-        # it on where only recent commands matter. See journal/complete-or-timely.md.
-        # `passed` shows batches that are for other receivers as `Passed`. It is off by default, as there is
-        # nothing to act on. Turn it on to save your own position past them. See journal/addresses.md.
+        # each. Turn it on for an archive that a third party can check later. `timely` is current sooner after
+        # a long outage. It is off by default, as it gives up batches. Turn it on where only recent commands
+        # matter. See journal/complete-or-timely.md. `passed` shows batches that are for other receivers as
+        # `Passed`. It is off by default, as there is nothing to act on. Turn it on to save your own position
+        # past them. See journal/addresses.md.
         starts = list(starts)
         if len({start.stream for start in starts}) < len(starts):
             raise ValueError("give each stream one start")

@@ -61,7 +61,7 @@ impl Subscriber {
 
     /// Sets whether batches come with their signed headers.
     // Off by default, as the receiver has checked each batch, and a header adds bytes to each. Turn it on for
-    // an archive that a third party can check later. The gain was not measured, and has no journal entry.
+    // an archive that a third party can check later.
     #[must_use]
     pub fn headers(mut self, headers: bool) -> Self {
         self.readings.iter_mut().for_each(|reading| reading.headers = headers);

@@ -39,8 +39,7 @@ pub struct File {
     // Every stream's `sealed`: see the topology's.
     pub sealed: bool,
     // On, the promises are tried under faults that nobody chose. Off by default, so that a run has only the
-    // faults that it lists. Turn it on, with many seeds, to look for bugs. The gain was not measured:
-    // journal/outside-checks.md has runs with it.
+    // faults that it lists. Turn it on, with many seeds, to look for bugs. See journal/outside-checks.md.
     pub chaos: bool,
     // On, nodes skip the shaper, which took about 5% of their time in one profile. Off by default, as
     // loopback has no loss or delay of its own. Turn it on across a network that has them. See
@@ -204,7 +203,7 @@ shared_keys! {
         others: Option<Several<String>>,
         links: Option<Several<String>>,
         // On, a partition cuts one direction, which its two ends see differently. Off by default, as most
-        // cuts take both. Turn it on to test that case. The gain was not measured, and has no journal entry.
+        // cuts take both. Turn it on to test that case.
         one_way: Option<bool>,
         disk: Option<NumberOrWord>,
         seconds: Option<f64>,
@@ -268,7 +267,7 @@ pub struct LiarTable {
     pub colluders: Several<String>,
     pub accuse: Option<String>,
     // On, it tests lies that matter only when other packets are lost. Off by default, as most such lies spoil
-    // nothing. Turn it on beside loss. The gain was not measured, and has no journal entry.
+    // nothing. Turn it on beside loss.
     pub spares_only: bool,
     pub delay: Option<f64>,
 }

@@ -85,8 +85,7 @@ pub struct Flags {
     taint: Option<f64>,
     /// Keep using relays that have been named
     // On, a liar stays in the plans, so decoding is tried for the whole run. Off by default, as deployments
-    // avoid named relays. Turn it on to time the decoder or to test inquiries. The gain was not measured:
-    // journal/baselines.md has runs with it.
+    // avoid named relays. Turn it on to time the decoder or to test inquiries. See journal/baselines.md.
     #[arg(long)]
     no_quarantine: bool,
     /// Every stream's within_ms [default: 50]
@@ -104,7 +103,7 @@ pub struct Flags {
     /// Draw the scenario from the seed, as `lab draw` prints it
     // On, each seed tries another scenario of that kind, with faults that `--random` is too short for. Off by
     // default, as a long seed takes 10 to 12 core-seconds. Turn it on after a change to repair or to links.
-    // The gain was not measured. See journal/simulator.md.
+    // See journal/simulator.md.
     #[arg(long, value_name = "KIND", ignore_case = true, conflicts_with_all = ["scenario", "random"])]
     pub campaign: Option<CampaignKind>,
     /// Every random choice follows from it [default: 1]

@@ -9,8 +9,7 @@ pub enum Args {
     /// Time the code on one thread, for one batch of 48,000 bytes
     Codec {
         /// Print one JSON object
-        // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts. The
-        // gain was not measured, and has no journal entry.
+        // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts.
         #[arg(long)]
         json: bool,
     },

@@ -25,7 +25,7 @@ pub struct Args {
     folder: PathBuf,
     /// Keep printing events as they happen
     // On, new events show as they come. Off by default, so that the command ends. Turn it on to watch a
-    // change or a fault. The gain was not measured, and has no journal entry.
+    // change or a fault.
     #[arg(long, short)]
     follow: bool,
     /// Print only these events

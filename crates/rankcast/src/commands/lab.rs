@@ -33,8 +33,7 @@ pub struct Args {
     #[command(subcommand)]
     command: Command,
     /// Print the summary as one JSON object
-    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts. The
-    // gain was not measured, and has no journal entry.
+    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts.
     #[arg(long, global = true)]
     json: bool,
 }

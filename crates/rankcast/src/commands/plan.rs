@@ -14,8 +14,7 @@ pub struct Args {
     #[arg(default_value = ".")]
     topology: PathBuf,
     /// Print the whole report as one JSON object
-    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts. The
-    // gain was not measured, and has no journal entry.
+    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts.
     #[arg(long)]
     json: bool,
 }

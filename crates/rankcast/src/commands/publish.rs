@@ -52,7 +52,7 @@ pub struct Args {
     files: Vec<PathBuf>,
     /// Another of the stream's sources, to use when it is the writer
     // On, a job rides out a takeover. Off by default, as only you know where the standby is. Turn it on
-    // wherever the stream has one. The gain was not measured, and has no journal entry.
+    // wherever the stream has one.
     #[arg(long, value_name = "NODE")]
     standby: Vec<String>,
     /// Send on no stream but this [default: that of the first source that answers]
@@ -65,19 +65,18 @@ pub struct Args {
     #[arg(long, default_value_t = 48_000, value_name = "BYTES", value_parser = value_parser!(u32).range(1..=MAX_BATCH_BYTES as i64))]
     size: u32,
     /// The age past which subscribers see a batch as stale, as in 500ms or 2s
-    // Off by default, as only the publisher knows that age. Set it on commands that do harm when late. The
-    // gain was not measured. See journal/ages.md.
+    // Off by default, as only the publisher knows that age. Set it on commands that do harm when late. See
+    // journal/ages.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
     /// The publisher's lasting id. One program at a time may use it [default: a new one for this run]
     // On, an interrupted job can be resumed. Off by default, as runs that share an id end each other. Turn it
-    // on for a job that may need `--resume`. The gain was not measured. See journal/resuming.md.
+    // on for a job that may need `--resume`. See journal/resuming.md.
     #[arg(long)]
     id: Option<String>,
     /// Finish an interrupted run. The input must start with all that this id has committed, which is skipped
     // On, a job that is run again sends nothing twice. Off by default, as the input is usually new, and would
-    // be refused. Turn it on to finish a job that was interrupted. The gain was not measured. See
-    // journal/resuming.md.
+    // be refused. Turn it on to finish a job that was interrupted. See journal/resuming.md.
     #[arg(long, requires = "id")]
     resume: bool,
     #[command(flatten)]
@@ -87,7 +86,7 @@ pub struct Args {
     timeout: Duration,
     /// Do not print each batch's number
     // On, a long job prints less. Off by default, as the numbers show what was committed. Turn it on when
-    // nothing reads them. The gain was not measured, and has no journal entry.
+    // nothing reads them.
     #[arg(long, short)]
     quiet: bool,
     #[command(flatten)]

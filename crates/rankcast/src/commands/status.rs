@@ -15,13 +15,12 @@ const SHORT_LIST: usize = 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// Print everything, as one JSON object
-    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts. The
-    // gain was not measured, and has no journal entry.
+    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts.
     #[arg(long)]
     json: bool,
     /// List every bad link and receiver, not only the first 20
     // On, nothing is left out. Off by default, as a large mesh would fill the screen. Turn it on when the
-    // list is cut short. The gain was not measured, and has no journal entry.
+    // list is cut short.
     #[arg(long)]
     all: bool,
     #[command(flatten)]

@@ -37,7 +37,7 @@ pub struct ApplyArgs {
     key: Option<PathBuf>,
     /// Do not ask first
     // On, it needs no terminal. Off by default, so that somebody reads the changes before they are signed.
-    // Turn it on in scripts. The gain was not measured, and has no journal entry.
+    // Turn it on in scripts.
     #[arg(long, short)]
     yes: bool,
     /// How long to wait for every node to report the new version
@@ -45,8 +45,8 @@ pub struct ApplyArgs {
     pub wait: Duration,
     /// Fail unless every node reports it in that time
     // On, success means that every node has the version. Off by default, as a node that is away takes it when
-    // it returns. Turn it on before a step that needs it everywhere, such as revoking a key. The gain was not
-    // measured: journal/bugs/68-apply-reports-a-forked-version.md has how nodes are counted.
+    // it returns. Turn it on before a step that needs it everywhere, such as revoking a key. See
+    // journal/bugs/68-apply-reports-a-forked-version.md.
     #[arg(long)]
     pub all: bool,
     #[command(flatten)]

@@ -33,7 +33,7 @@ pub struct Args {
     receiver: String,
     /// Another receiver, to go on at when this one cannot be reached
     // On, reading goes on when a receiver is lost. Off by default, as only you know where another is. Turn it
-    // on wherever there is one. The gain was not measured. See journal/bugs/05-second-receiver-unused.md.
+    // on wherever there is one. See journal/bugs/05-second-receiver-unused.md.
     #[arg(long, value_name = "NODE")]
     fallback: Vec<String>,
     /// A stream to read [default: all that the receiver takes]
@@ -49,8 +49,8 @@ pub struct Args {
     consumer: Option<String>,
     /// Resume from the positions in this file, and keep them there
     // On, a run goes on where the last one stopped. Off by default, as it needs a file of its own, so without
-    // it `--from` must be given. Turn it on wherever a restart must not repeat or skip a batch. The gain was
-    // not measured. See journal/bugs/03-subscribe-repeats-and-drops.md.
+    // it `--from` must be given. Turn it on wherever a restart must not repeat or skip a batch. See
+    // journal/bugs/03-subscribe-repeats-and-drops.md.
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
     /// Skip batches that have outlived retention_s, though the log still keeps them
@@ -77,19 +77,17 @@ pub struct Args {
     reply: bool,
     /// Keep each batch's signed header, for `rankcast verify`. Needs --out or --format json
     // On, a third party can check each batch later. Off by default, as the receiver has checked it, and a
-    // header adds bytes to each. Turn it on for an archive. The gain was not measured, and has no journal
-    // entry.
+    // header adds bytes to each. Turn it on for an archive.
     #[arg(long)]
     headers: bool,
     /// Take a batch for stale past this age, whatever its publisher set, as in 10s
     // On, old batches are left out even if their publisher set no limit. Off by default, as no one limit
-    // suits every use. Turn it on where acting late does harm. The gain was not measured. See
-    // journal/ages.md.
+    // suits every use. Turn it on where acting late does harm. See journal/ages.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     max_age: Option<Duration>,
     /// Write stale batches too. Otherwise only --format json does, which can mark them
     // On, the output is complete. Off by default, as a reader could not tell a stale command from a fresh
-    // one. Turn it on for a record that nothing acts on. The gain was not measured. See journal/ages.md.
+    // one. Turn it on for a record that nothing acts on. See journal/ages.md.
     #[arg(long)]
     stale: bool,
     #[command(flatten)]
