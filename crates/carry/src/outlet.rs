@@ -111,7 +111,7 @@ impl Outlet {
         out: &mut Outbox,
     ) {
         let mesh = &terms.plan().mesh;
-        let mut parcels: Vec<(_, Arc<Packed>)> = Vec::new();
+        let mut parcels: Vec<(_, Arc<Packed>, _)> = Vec::new();
         self.retained.sweep(out.now);
         let dormant = dormant.into_iter().map(|(feed, need)| (feed, Some(need)));
         for (feed, need) in children.into_iter().map(|feed| (feed, None)).chain(dormant) {
@@ -119,25 +119,21 @@ impl Outlet {
                 continue;
             };
             let kind = (&feed.packets, Framing::new(link, feed), emitted.unsent(feed).len());
-            let at = parcels.iter().position(|(packed, _)| *packed == kind).unwrap_or_else(|| {
-                parcels.push((kind, Arc::new(parcel(terms, feed, emitted, kind.1))));
-                parcels.len() - 1
-            });
-            let packed = &parcels[at].1;
+            let shared =
+                parcels.iter().find(|(other, ..)| *other == kind).map(|(_, packed, _)| Arc::clone(packed));
+            let packed = shared.unwrap_or_else(|| Arc::new(parcel(terms, feed, emitted, kind.1)));
+            parcels.push((kind, packed, (feed, need, id, link)));
+        }
+        for (_, packed, (feed, need, id, link)) in parcels {
             let muted = || self.offers.holds_back(id, packed.packet_bytes, out.now).then_some(Need::Likely);
             if let Some(need) = need.or_else(muted) {
-                self.offers.offer(
-                    (id, link.delay),
-                    (terms.header().seqs().end, need),
-                    Arc::clone(packed),
-                    out,
-                );
+                self.offers.offer((id, link.delay), (terms.header().seqs().end, need), packed, out);
                 continue;
             }
             if let Some(top_ups) = terms.plan().top_ups(feed) {
                 self.retained.keep(id, top_ups, &packed.frames, out.now);
             }
-            Packed::clone(packed).send(id, out);
+            Arc::unwrap_or_clone(packed).send(id, out);
         }
     }
 

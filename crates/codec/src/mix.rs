@@ -48,14 +48,12 @@ pub fn stir(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [u8], stride: u
     let (len, count) = (inputs[0].len(), coefficients.len() / stir_coefficients(inputs.len(), 1));
     let (of_inputs, of_spares) = coefficients.split_at(coefficients.len() / 2);
     let (first, spares) = outputs.split_at_mut(inputs.len() * stride);
-    for (output, input) in first.chunks_mut(stride).zip(inputs) {
-        output[..len].copy_from_slice(input);
-    }
     mix(of_inputs, inputs, spares, stride);
     let spares = Vec::from_iter(spares.chunks(stride).take(count));
-    Engine::best().add_product(
+    Engine::best().product_plus(
         Matrix::new(of_spares, count),
         &spares,
+        inputs,
         Rows::new(first, inputs.len(), len, stride),
     );
 }

@@ -40,6 +40,22 @@ impl Rank {
         !self.is_full() && self.engine.extend_basis(&mut self.basis, &mut self.leads, coefficients)
     }
 
+    /// How many of `packets` a new tracker would take to become full, in half the time. It looks at two spares at most,
+    /// which random packets exceed once in 2^24.
+    ///
+    /// ```
+    /// let packets: [&[u8]; 4] = [&[1, 2], &[2, 4], &[0, 1], &[5, 5]];
+    /// assert_eq!(rankcast_codec::Rank::packets_to_fill(2, packets.into_iter()), Some(3));
+    /// ```
+    pub fn packets_to_fill<'a>(n: usize, packets: impl Iterator<Item = &'a [u8]>) -> Option<usize> {
+        let (mut rows, mut count) = ([Block::ZERO; BLOCK + 2], 0);
+        for (row, packet) in rows[..n + 2].iter_mut().zip(packets) {
+            row.0[..n].copy_from_slice(packet.get(..n)?);
+            count += 1;
+        }
+        Engine::best().rows_for_rank(&mut rows[..count], n)
+    }
+
     /// How many independent vectors were inserted.
     pub fn rank(&self) -> usize {
         self.basis.len()

@@ -13,7 +13,7 @@ pub(crate) type Packets<'a> = SmallVec<[&'a [u8]; 64]>;
 /// One stage's random coefficients for one generation.
 pub(crate) struct Step {
     /// For each output, a byte for each input packet, unless it stirs.
-    pub coefficients: Vec<u8>,
+    pub coefficients: SmallVec<[u8; 1024]>,
     pub stirs: bool,
     pub width: usize,
     pub format: Format,
@@ -43,7 +43,7 @@ impl Step {
         let width = terms.stage(stage).map_or(0, |stage| stage.width.into());
         let stirs = terms.stirs(stage, packets);
         let count = if stirs { stir_coefficients(packets, width - packets) } else { width * packets };
-        let mut coefficients = vec![0; count];
+        let mut coefficients = SmallVec::from_elem(0, count);
         seed.finalize_xof().fill(&mut coefficients);
         Self { coefficients, stirs, width, format: terms.format() }
     }
@@ -63,7 +63,7 @@ impl Step {
         let (mut units, mut coefficients) = (vec![0; packets * packets], vec![0; self.width * packets]);
         units.iter_mut().step_by(packets + 1).for_each(|diagonal| *diagonal = 1);
         stir(&self.coefficients, &Packets::from_iter(units.chunks(packets)), &mut coefficients, packets);
-        Self { coefficients, stirs: false, ..self }
+        Self { coefficients: coefficients.into(), stirs: false, ..self }
     }
 
     /// Writes packet i at `out[i * stride]`. `packets` are the inputs in order, and there is at least one.

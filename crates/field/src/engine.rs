@@ -126,13 +126,19 @@ impl Engine {
     /// If the matrix is too small, or an input is shorter than the outputs.
     #[inline]
     pub fn product(self, matrix: Matrix, inputs: &[&[u8]], out: Rows) {
-        self.set_or_add_product(matrix, inputs, out, false);
+        self.set_or_add_product(matrix, inputs, out, product::Addend::Zero);
     }
 
     /// As [`product`](Self::product), but adds to the outputs.
     #[inline]
     pub fn add_product(self, matrix: Matrix, inputs: &[&[u8]], out: Rows) {
-        self.set_or_add_product(matrix, inputs, out, true);
+        self.set_or_add_product(matrix, inputs, out, product::Addend::Outputs);
+    }
+
+    /// As [`product`](Self::product), but adds `addends[i]` to output i.
+    #[inline]
+    pub fn product_plus(self, matrix: Matrix, inputs: &[&[u8]], addends: &[&[u8]], out: Rows) {
+        self.set_or_add_product(matrix, inputs, out, product::Addend::Rows(addends));
     }
 
     /// a · θ^power(b) in F.
@@ -144,7 +150,7 @@ impl Engine {
     }
 
     kernels! {
-        fn set_or_add_product(matrix: Matrix, inputs: &[&[u8]], out: Rows, add: bool) = product::run;
+        fn set_or_add_product(matrix: Matrix, inputs: &[&[u8]], out: Rows, addend: product::Addend) = product::run;
 
         /// Sets `to` to `factor · from`, which must be as long.
         pub fn scale(factor: u8, from: &[u8], to: &mut [u8]) = planes::scale;
@@ -174,6 +180,9 @@ impl Engine {
         /// `leads` holds each basis row's pivot column. Returns whether the basis grew.
         pub fn extend_basis(basis: &mut Vec<Block>, leads: &mut [u8; BLOCK], row: &[u8]) -> bool
             = eliminate::extend_basis;
+
+        /// How many of the first rows it takes to reach a rank, if they do. It leaves the rows changed.
+        pub fn rows_for_rank(rows: &mut [Block], rank: usize) -> Option<usize> = eliminate::rows_for_rank;
 
         /// θ^power(a) in F, where θ(a) = a^256.
         pub fn frobenius(a: &Block, power: isize) -> Block = element::frobenius;

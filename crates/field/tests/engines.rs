@@ -62,10 +62,11 @@ fn products_of_every_length_touch_only_their_rows() {
         let inputs: Vec<_> = (0..columns).map(|_| bytes(len, rng)).collect();
         let mut buffer = bytes(1 + outputs * stride + BLOCK, rng);
 
-        let mut expected = buffer.clone();
+        let (mut expected, mut without) = (buffer.clone(), buffer.clone());
         for (i, at) in (0..outputs).flat_map(|i| (0..len).map(move |at| (i, at))) {
             let sum = &mut expected[1 + i * stride + at];
             *sum *= u8::from(add);
+            without[1 + i * stride + at] = *sum;
             (0..columns).for_each(|j| *sum ^= mul(matrix[i * columns + j], inputs[j][at]));
         }
         let inputs: Vec<_> = inputs.iter().map(Vec::as_slice).collect();
@@ -77,6 +78,12 @@ fn products_of_every_length_touch_only_their_rows() {
             Rows::new(&mut buffer[1..], outputs, len, stride),
         );
         assert_eq!(buffer, expected, "{outputs} × {columns} × {len}");
+
+        // Adding the product once more takes it off.
+        let addends = Vec::from_iter((0..outputs).map(|i| &expected[1 + i * stride..][..len]));
+        let out = Rows::new(&mut buffer[1..], outputs, len, stride);
+        engine.product_plus(Matrix::new(&matrix, columns), &inputs, &addends, out);
+        assert_eq!(buffer, without, "{outputs} × {columns} × {len}");
     });
 }
 
@@ -208,7 +215,7 @@ fn a_packet_shifts_column_by_column() {
 }
 
 #[test]
-fn both_eliminations_agree_and_solve_their_equations() {
+fn all_eliminations_agree_and_solve_their_equations() {
     let dot = |a: &[u8], b: &[u8]| a.iter().zip(b).fold(0, |sum, (&a, &b)| sum ^ mul(a, b));
     on_every_engine(200, |engine, _, rng| {
         // Sparse rows are often dependent, and leave free columns in between the pivots.
@@ -230,6 +237,11 @@ fn both_eliminations_agree_and_solve_their_equations() {
         let (mut basis, mut leads) = (Vec::new(), [0; BLOCK]);
         for (i, row) in before.iter().enumerate() {
             assert_eq!(engine.extend_basis(&mut basis, &mut leads, row), !dependent.contains(&i));
+        }
+        for rank in [1, basis.len().max(1), basis.len() + 1] {
+            let mut rows = Vec::from_iter(before.iter().map(|row| Block::padded(row)));
+            let last = (0..count).filter(|i| !dependent.contains(i)).nth(rank - 1);
+            assert_eq!(engine.rows_for_rank(&mut rows, rank), last.map(|last| last + 1));
         }
     });
 }

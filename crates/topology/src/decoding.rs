@@ -6,7 +6,7 @@ use std::{cell::Cell, fmt};
 use postcard::de_flavors::Flavor;
 use serde::de::{
     Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess,
-    VariantAccess, Visitor,
+    VariantAccess, Visitor, value::SeqDeserializer,
 };
 
 use crate::tagged::{LAST, TAGGED};
@@ -18,11 +18,14 @@ const MAX_ITEM_BYTES: usize = 24 << 20;
 /// How deep tagged fields may lie within each other. Passing over an unknown one takes a frame of the stack for each level.
 const MAX_DEPTH: usize = 32;
 
+/// The newtype name of [`crate::Hash`].
+const HASH: &str = "rankcast::Hash";
+
 /// The value that `bytes` start with, and the bytes after it.
 pub fn take_decoded<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (used, rest) = (Cell::new(0), Cell::new(bytes));
     let mut postcard = postcard::Deserializer::from_flavor(Input(&rest));
-    let meter = Meter { used: &used, has_ended: &|| rest.get().is_empty() };
+    let meter = Meter { used: &used, postcard: Some(&rest) };
     let value = T::deserialize(Metered { inner: &mut postcard, meter: &meter, is_list: false }).ok()?;
     (used.get() <= MAX_ITEM_BYTES).then_some((value, &bytes[bytes.len() - rest.get().len()..]))
 }
@@ -56,11 +59,31 @@ impl<'de> Flavor<'de> for Input<'de> {
     }
 }
 
+/// A way past postcard to its input.
+trait Rest {
+    fn is_empty(&self) -> bool;
+    /// Hashes are most of a trail, and serde would pass each byte through every layer.
+    fn take_hash(&self) -> Option<&[u8; 32]>;
+}
+
+impl Rest for Cell<&[u8]> {
+    fn is_empty(&self) -> bool {
+        self.get().is_empty()
+    }
+
+    fn take_hash(&self) -> Option<&[u8; 32]> {
+        let (hash, rest) = self.get().split_first_chunk()?;
+        self.set(rest);
+        Some(hash)
+    }
+}
+
 /// How far one value has been read.
 struct Meter<'a> {
     /// The memory that its items take.
     used: &'a Cell<usize>,
-    has_ended: &'a dyn Fn() -> bool,
+    /// What is left, unless this is within tagged fields.
+    postcard: Option<&'a dyn Rest>,
 }
 
 /// Any of serde's parts, which counts the items that pass through it.
@@ -132,12 +155,16 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         visitor: V,
     ) -> Result<V::Value, D::Error> {
         match name {
-            LAST if (self.meter.has_ended)() => visitor.visit_none(),
+            HASH if let Some(rest) = self.meter.postcard => {
+                let hash = rest.take_hash().ok_or_else(|| D::Error::custom("a hash is cut short"))?;
+                visitor.visit_newtype_struct(SeqDeserializer::new(hash.iter().copied()))
+            }
+            LAST if self.meter.postcard.is_some_and(Rest::is_empty) => visitor.visit_none(),
             LAST => visitor.visit_some(self),
             TAGGED => {
                 let mut fields = rmp_serde::Deserializer::from_read_ref(<&[u8]>::deserialize(self.inner)?);
                 fields.set_max_depth(MAX_DEPTH);
-                let meter = Meter { used: self.meter.used, has_ended: &|| false };
+                let meter = Meter { used: self.meter.used, postcard: None };
                 let fields = Metered { inner: &mut fields, meter: &meter, is_list: false };
                 visitor.visit_some(fields).map_err(D::Error::custom)
             }
@@ -310,6 +337,15 @@ mod tests {
         let bytes = postcard::to_stdvec(&(half(), half())).unwrap();
         assert!(take_decoded::<Tagged<Items>>(&bytes).is_some());
         assert!(take_decoded::<[Tagged<Items>; 2]>(&bytes).is_none());
+    }
+
+    #[test]
+    fn hashes_read_as_they_were_written() {
+        let hash = crate::Hash(std::array::from_fn(|at| 8 * at as u8));
+        let value = (hash, Tagged(hash), 7_u8, hash);
+        let bytes = postcard::to_stdvec(&value).unwrap();
+        assert_eq!(take_decoded(&bytes), Some((value, &[][..])));
+        assert_eq!(take_decoded::<crate::Hash>(&bytes[..31]), None);
     }
 
     #[test]

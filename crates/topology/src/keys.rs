@@ -10,6 +10,7 @@ const RECENT_KEYS: usize = 32;
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename = "rankcast::Hash")]
 pub struct Hash(pub [u8; 32]);
 
 impl From<blake3::Hash> for Hash {

@@ -53,6 +53,9 @@ impl Preview {
     }
 
     pub(super) fn held_bytes(&self) -> usize {
-        self.label.held_bytes() + size_of_val(&self.roots[..]) + self.packet_bytes + KEEPING_BYTES
+        self.label.held_bytes()
+            + size_of_val(&self.roots[..])
+            + self.packet_bytes.max(self.packets.capacity() * size_of::<Packet>())
+            + KEEPING_BYTES
     }
 }

@@ -89,6 +89,7 @@ impl Unpacker {
     pub fn open_preview(&mut self, label: Label, header: &FlightHeader) {
         let Some(mut preview) = self.preview.take_if(|_| !label.is_inline()) else { return };
         preview.packet_bytes = self.early_bytes;
+        preview.packets.reserve_exact(header.generations.len() * label.packets.len());
         let contents = self.lay_out(&label, header, &mut preview.packets);
         (self.contents, self.preview) =
             (Some(Contents { previewed: Some(label), ..contents }), Some(preview));
@@ -175,20 +176,23 @@ impl Contents {
     fn push(&mut self, Frame { head, body }: Frame, packets: &mut Vec<Packet>) -> Option<()> {
         let generation = head.generation;
         let row = self.rows.get_mut(usize::from(generation))?.as_mut()?;
+        if row.per_frame == 1 {
+            let fits = head.kind == Kind::Packets
+                && self.slice.contains(&head.index)
+                && body.len() == row.packet_len;
+            if fits && row.is_new(head.index) {
+                packets.push(Packet { generation, index: head.index, bytes: body });
+            }
+            return fits.then_some(());
+        }
         let frames = self.slice.len().div_ceil(row.per_frame);
         let offset = usize::from(head.index.wrapping_sub(self.slice.start));
         let fits = match head.kind {
             Kind::Packets => self.slice.contains(&head.index) && offset.is_multiple_of(row.per_frame),
-            _ => row.per_frame > 1 && usize::from(head.index) >= frames,
+            _ => usize::from(head.index) >= frames,
         };
         if !fits || body.len() != row.per_frame * row.packet_len {
             return None;
-        }
-        if row.per_frame == 1 {
-            if row.is_new(head.index) {
-                packets.push(Packet { generation, index: head.index, bytes: body });
-            }
-            return Some(());
         }
 
         let mut chunk = usize::from(head.index);

@@ -23,9 +23,7 @@ pub fn premix(
     if packets.len() < shape.n {
         return None;
     }
-    let mut rank = Rank::new(shape.n);
-    let last = packets.iter().position(|(_, packet)| rank.insert(packet) && rank.is_full())?;
-    packets.truncate(last + 1);
+    packets.truncate(Rank::packets_to_fill(shape.n, packets.iter().map(|&(_, packet)| packet))?);
     packets.sort_unstable_by_key(|&(index, _)| index);
 
     let parent = ((feed - stage.feeds.start) as u16, parent_root);

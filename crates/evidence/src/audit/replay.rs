@@ -91,7 +91,7 @@ impl Replay {
         let used = |input| self.indices(entry, input).map(move |index| &parent(input).rows[index * n..][..n]);
         let inputs: Vec<_> = mixed.inputs.iter().flat_map(used).collect();
         let step = step.written_out(if inputs.is_empty() { n } else { inputs.len() });
-        let mut rows = if inputs.is_empty() { step.coefficients.clone() } else { vec![0; step.width * n] };
+        let mut rows = if inputs.is_empty() { step.coefficients.to_vec() } else { vec![0; step.width * n] };
         mix(&step.coefficients, &inputs, &mut rows, n);
         Replayed { entry: Arc::clone(entry), mixed: mixed.clone(), step, rows }
     }
@@ -117,7 +117,8 @@ impl Replay {
         self.made.entry(at).or_insert_with(|| {
             let Replayed { rows, step, .. } = &self.steps[&at];
             self.work += work::packets(self.shape, step.width);
-            Step { coefficients: rows.clone(), ..*step }.replay(&self.truth.packets().collect::<Vec<_>>())
+            Step { coefficients: rows.clone().into(), ..*step }
+                .replay(&self.truth.packets().collect::<Vec<_>>())
         })
     }
 

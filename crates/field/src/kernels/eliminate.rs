@@ -85,3 +85,18 @@ pub fn extend_basis<L: Lanes>(lanes: L, basis: &mut Vec<Block>, leads: &mut [u8;
     basis.push(Block(lanes.bytes(pivot)));
     true
 }
+
+#[inline(always)]
+pub fn rows_for_rank<L: Lanes>(lanes: L, rows: &mut [Block], rank: usize) -> Option<usize> {
+    let (mut taken, mut reached) = (0, 0);
+    while reached < rank {
+        let (row, later) = rows[taken..].split_first_mut()?;
+        taken += 1;
+        let column = lanes.nonzero(lanes.load(row)).trailing_zeros() as usize;
+        if column < BLOCK {
+            sweep(lanes, later, column, lanes.scale(scalar::inverse(row[column]), lanes.load(row)));
+            reached += 1;
+        }
+    }
+    Some(taken)
+}

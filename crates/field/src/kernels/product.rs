@@ -16,17 +16,33 @@ pub struct Product<'a> {
     pub matrix: Matrix<'a>,
     pub inputs: &'a [&'a [u8]],
     pub out: Rows<'a>,
-    add: bool,
+    addend: Addend<'a>,
+}
+
+/// What a product is added to.
+#[derive(Clone, Copy)]
+pub enum Addend<'a> {
+    Zero,
+    /// What the outputs held before.
+    Outputs,
+    /// One row for each output.
+    Rows(&'a [&'a [u8]]),
 }
 
 #[inline(always)]
-pub fn run<L: Lanes>(lanes: L, matrix: Matrix, inputs: &[&[u8]], out: Rows, add: bool) {
+pub fn run<L: Lanes>(lanes: L, matrix: Matrix, inputs: &[&[u8]], out: Rows, addend: Addend) {
     let len = out.len;
     assert!(holds(matrix.bytes, out.count, inputs.len(), matrix.stride), "the matrix is too small");
     for input in inputs {
         assert!(input.len() >= len, "an input row is shorter than the outputs");
     }
-    let mut product = Product { matrix, inputs, out, add };
+    if let Addend::Rows(rows) = addend {
+        assert!(
+            rows.len() == out.count && rows.iter().all(|row| row.len() >= len),
+            "the addends do not match the outputs"
+        );
+    }
+    let mut product = Product { matrix, inputs, out, addend };
     if L::LOOKS_UP && karatsuba::suits(&product) {
         return karatsuba::run(lanes, &mut product);
     }
@@ -132,7 +148,16 @@ impl Product<'_> {
         let offsets = self.offsets::<C>(start);
         // SAFETY: the caller's promise.
         let out = unsafe { self.out.onward(row) };
-        if self.add {
+        if let Addend::Rows(rows) = self.addend {
+            for r in 0..R {
+                for c in 0..C {
+                    // SAFETY: these bytes end within a row, and `run` checked that each output has an addend as long.
+                    let addend =
+                        unsafe { rows.get_unchecked(row + r).get_unchecked(offsets[c]..offsets[c] + len) };
+                    sums[r][c] = lanes.xor(sums[r][c], lanes.load_scrambled(addend));
+                }
+            }
+        } else if let Addend::Outputs = self.addend {
             // All loads go before any store, so what the last block shares with this tile is added once.
             let fresh = lanes_from(start.saturating_sub(offsets[C - 1]));
             for r in 0..R {
