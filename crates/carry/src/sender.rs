@@ -1,6 +1,9 @@
 //! A source's part: encode, mix and send.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use rankcast_codec::Encoder;
@@ -10,10 +13,23 @@ use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
 
 use crate::{
-    format::Sheet,
+    format::{Serials, Sheet},
     outlet::{Emitted, Outlet},
     route::Route,
 };
+
+/// Each takes up to 1.2 MB. Only keepers that are many flights away leave more uncommitted, and beside their delay the
+/// encoder's is little.
+const MOST_PREPARED: usize = 4;
+
+/// A flight that is ready to leave.
+#[derive(Debug)]
+struct Prepared {
+    terms: Terms,
+    emitted: Emitted,
+    /// The outlet's, once it has left.
+    serials: Serials,
+}
 
 /// Puts a source's committed flights into the mesh.
 #[derive(Debug)]
@@ -23,6 +39,9 @@ pub struct Sender {
     routes: BTreeMap<u8, Arc<Route>>,
     encoder: Encoder,
     coded: Vec<u8>,
+    prepared: VecDeque<Prepared>,
+    /// The flight after those could not be prepared.
+    is_stuck: bool,
 }
 
 impl Sender {
@@ -33,6 +52,8 @@ impl Sender {
             routes: BTreeMap::new(),
             encoder: Encoder::new(),
             coded: Vec::new(),
+            prepared: VecDeque::new(),
+            is_stuck: false,
         }
     }
 
@@ -47,6 +68,20 @@ impl Sender {
             );
             out.event(Event::Alarm { kind: "unsent".into(), detail });
         }
+    }
+
+    /// How many of the next flights have been [prepared](Self::prepare), unless no more can be.
+    pub fn prepared(&self) -> Option<usize> {
+        Some(self.prepared.len()).filter(|&count| count < MOST_PREPARED && !self.is_stuck)
+    }
+
+    /// Encodes the next flight while it is being committed, and sends nothing. Should another commit in its place, only
+    /// the work is lost.
+    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) {
+        let route = self.route(flight, plan);
+        let prepared = self.has_children(&route, out.now).then(|| self.encode(flight, &route)).flatten();
+        self.is_stuck = prepared.is_none();
+        self.prepared.extend(prepared);
     }
 
     /// Takes children's requests out of a link's frames, and answers them.
@@ -70,19 +105,46 @@ impl Sender {
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
+        let (route, mut later) = (self.route(flight, plan), std::mem::take(&mut self.prepared));
+        self.is_stuck = false;
+        let stage = route.stages.first().filter(|stage| stage.id == 0)?;
+        if !self.has_children(&route, out.now) {
+            return Some(());
+        }
+        // Children take a gap in the serials for a loss, so those behind a flight that is not sent are encoded anew.
+        let ready = later.pop_front_if(|next| next.terms.header().signed() == flight.header().signed());
+        if ready.is_some() {
+            self.prepared = later;
+        }
+        let Prepared { terms, emitted, serials } = ready.or_else(|| self.encode(flight, &route))?;
+        self.outlet.serials = serials;
+        out.count(Counter::Emissions, 1);
+        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
+        let dormant = self.outlet.dormant(stage, &emitted.emission, out.now);
+        self.outlet.send(&terms, fed, dormant, &emitted, out);
+        Some(())
+    }
+
+    fn route(&mut self, flight: &Flight, plan: &BoundPlan) -> Arc<Route> {
         let place = plan.plan.turn.place;
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
         let route =
             self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node).into());
-        let route = route.for_code(flight.header().code, self.outlet.node);
+        route.for_code(flight.header().code, self.outlet.node)
+    }
+
+    /// Whether any child takes the feed, or may call for it.
+    fn has_children(&mut self, route: &Route, now: Time) -> bool {
+        route.stages.first().is_some_and(|stage| {
+            !stage.dormant.is_empty() || !self.outlet.muted.fed(stage.children.iter(), now).is_empty()
+        })
+    }
+
+    fn encode(&mut self, flight: &Flight, route: &Route) -> Option<Prepared> {
         let terms = Terms::new(flight.header().clone(), route.plan.clone())?;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
-        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
-        if fed.is_empty() && stage.dormant.is_empty() {
-            return Some(());
-        }
-
-        let serial = self.outlet.serials.next(place, 0);
+        let mut serials = self.prepared.back().map_or(&self.outlet.serials, |last| &last.serials).clone();
+        let serial = serials.next(route.plan.plan.turn.place, 0);
         let mut emitter = Emitter::new(&terms, 0, &self.outlet.key)?;
         let mut sheets = Vec::new();
         for (generation, payload) in (0..).zip(flight.payloads()) {
@@ -98,10 +160,7 @@ impl Sender {
                 },
             ));
         }
-        out.count(Counter::Emissions, 1);
-        let emission = emitter.sign()?;
-        let dormant = self.outlet.dormant(stage, &emission, out.now);
-        self.outlet.send(&terms, fed, dormant, &Emitted { serial, emission, sheets, ahead: None }, out);
-        Some(())
+        let emitted = Emitted { serial, emission: emitter.sign()?, sheets, ahead: None };
+        Some(Prepared { terms, emitted, serials })
     }
 }

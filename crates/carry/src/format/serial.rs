@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range};
 const COUNT: u32 = 0x00FF_FFFF;
 
 /// The serials that one sender has given out.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Serials {
     /// Random, so that a restart repeats none.
     start: u32,

@@ -54,6 +54,11 @@ impl Held {
         self.flight.is_some()
     }
 
+    /// Its flight, until that commits.
+    pub fn flight(&self) -> Option<&Flight> {
+        self.flight.as_ref()
+    }
+
     /// Returns its flight, if it is one.
     pub fn commit(&mut self, now: Time) -> Option<Flight> {
         (self.committed, self.pieces, self.message) = (Some(now), None, None);

@@ -235,6 +235,12 @@ impl Pipeline {
         self.tip() > self.committed
     }
 
+    /// The flights that wait only for their marks, oldest first.
+    pub fn stored_flights(&self) -> impl Iterator<Item = &Flight> {
+        let place = |index| (index - self.dropped) as usize;
+        self.held.range(place(self.committed)..place(self.stored)).filter_map(Held::flight)
+    }
+
     /// Whether another flight may be added.
     pub fn has_room(&self, group: &Group) -> bool {
         self.bytes - self.bytes_upto(self.committed) < 2 * window(group, self.sync_time)

@@ -27,6 +27,8 @@ pub struct Source {
     unsent: Vec<(Time, Flight)>,
     pub(super) order: rankcast_order::Source,
     plans: Plans,
+    /// When it last had an input.
+    handled: Time,
     /// The newest rota, and the epoch in which it has been signed.
     draft: Option<(Vec<Plan>, Option<Epoch>)>,
     plans_signed: u32,
@@ -44,6 +46,7 @@ impl Source {
             unsent: Vec::new(),
             order: rankcast_order::Source::new(me, stream),
             plans: Plans::new(me, stream),
+            handled: Time(0),
             draft: None,
             plans_signed: 0,
             changeover: Changeover::default(),
@@ -66,6 +69,13 @@ impl Source {
                 self.sender.send(&flight, plan, out);
             }
         }
+    }
+
+    /// The next flight that can be encoded while its commit is on its way, and its plan.
+    fn unprepared(&self) -> Option<(&Flight, &BoundPlan)> {
+        let ahead = self.sender.prepared().filter(|_| self.unsent.is_empty())?;
+        let flight = self.writer.committing().nth(ahead)?;
+        Some((flight, self.plans.get(flight.header().plan)?))
     }
 
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
@@ -109,6 +119,7 @@ impl Source {
 impl Machine for Source {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
+        self.handled = io.now;
         if let Input::Request(Request::Publish { publish, .. }) = &input
             && publish.made.is_some_and(|stamp| self.order.doubts(stamp, io.now))
         {
@@ -163,6 +174,9 @@ impl Machine for Source {
             Input::Note(Note::Dismissed(version)) => self.writer.dismiss(version, io),
             Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),
             Input::Tick => {
+                if let Some((flight, plan)) = self.unprepared().map(|it| (it.0.clone(), it.1.clone())) {
+                    self.sender.prepare(&flight, &plan, io);
+                }
                 self.send(io);
                 self.sender.tick(io);
                 self.writer.tick(io);
@@ -197,6 +211,7 @@ impl Machine for Source {
         let unsent = self.unsent.first().map(|&(committed, _)| committed);
         earliest([
             unsent,
+            self.unprepared().map(|_| self.handled),
             self.changeover.deadline(),
             self.sender.deadline(),
             self.writer.deadline(),
