@@ -20,10 +20,3 @@ mod writer;
 
 pub use keeper::{Keeper, Served};
 pub use writer::Writer;
-
-/// Whether `RANKCAST_TRY` names a design that is on trial.
-fn tries(design: char) -> bool {
-    static TRIED: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("RANKCAST_TRY").unwrap_or_default());
-    TRIED.contains(design)
-}

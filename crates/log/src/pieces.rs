@@ -38,11 +38,6 @@ pub fn cut<'a>(at: Position, parts: &[Bytes], links: impl IntoIterator<Item = &'
     rankcast_pieces::cut(&label, parts, max_frame, Loss::independent(loss))
 }
 
-/// The label of generations that go ahead of the entry `at`, from the `first` on.
-pub fn ahead(at: Position, first: usize) -> Position {
-    Position { index: 1 << 63 | at.index << 8 | first as u64, ..at }
-}
-
 /// Whether a frame's position is in this epoch.
 pub fn is_of(frame: &[u8], epoch: Epoch) -> bool {
     frame.strip_prefix(&[PIECE]).is_some_and(|rest| rest.starts_with(&epoch.to_le_bytes()))
@@ -94,24 +89,7 @@ impl Arrivals {
             }
             let (source, partial) = first.remove();
             self.bytes -= partial.weight();
-            if whole && crate::tries('s') {
-                let mut rest = partial.join()?;
-                let (start, streamed) =
-                    (rest.try_get_u32_le().ok()? as usize, rest.try_get_u32_le().ok()? as usize);
-                let parts = ahead(next, 0)..ahead(next, 255);
-                let mut frame = Vec::with_capacity(rest.len() + streamed.min(MAX_ENTRY_BYTES) + 2000);
-                frame.extend_from_slice(rest.get(..start)?);
-                for (at, (_, part)) in
-                    self.entries.extract_if(ahead(Position { index: 0, ..next }, 0)..parts.end, |_, _| true)
-                {
-                    self.bytes -= part.weight();
-                    if parts.contains(&at) {
-                        part.append_to(&mut frame)?;
-                    }
-                }
-                frame.extend_from_slice(&rest[start..]);
-                return Some((source, frame.into()));
-            } else if whole {
+            if whole {
                 return Some((source, partial.join()?));
             }
         }

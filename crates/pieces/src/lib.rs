@@ -77,20 +77,14 @@ impl Partial {
 
     /// The message, if it is whole. Nothing has checked its contents.
     pub fn join(&self) -> Option<Bytes> {
-        let mut message = Vec::new();
-        self.append_to(&mut message).map(|()| message.into())
-    }
-
-    /// The same, at the end of `message`.
-    pub fn append_to(&self, message: &mut Vec<u8>) -> Option<()> {
-        let (layout, start) = (self.layout.filter(|_| self.is_whole())?, message.len());
-        message.reserve(layout.pieces() * layout.piece);
+        let layout = self.layout.filter(|_| self.is_whole())?;
+        let mut message = Vec::with_capacity(layout.pieces() * layout.piece);
         for pieces in self.blocks.values() {
             let chunks: Vec<_> = pieces.iter().map(|(chunk, piece)| (*chunk, &piece[..])).collect();
-            erasure::append_data(&chunks, message).ok()?;
+            erasure::append_data(&chunks, &mut message).ok()?;
         }
-        message.truncate(start + layout.len);
-        Some(())
+        message.truncate(layout.len);
+        Some(message.into())
     }
 }
 

@@ -43,9 +43,7 @@ pub struct Follower {
     /// The entries that went as frames and that no mark has asked after, and when each must have arrived.
     airborne: VecDeque<(u64, Time)>,
     /// The last entry that it is counted for.
-    pub checked: u64,
-    /// When a keeper that takes its entries in bunches gets the next.
-    pub next_bunch: Time,
+    checked: u64,
     /// The later tips that it has reported, and when each came.
     unchecked: VecDeque<(u64, Time)>,
     /// How long it goes without frames after `rewound`.

@@ -25,8 +25,6 @@ pub struct Held {
     /// Its frame, end to end. The batches are not copied.
     parts: Vec<Bytes>,
     message: Option<Bytes>,
-    /// How many of its generations went ahead.
-    pub streamed: usize,
     pieces: Option<Vec<Bytes>>,
     /// The bytes of this epoch's entries before it.
     pub start: u64,
@@ -44,18 +42,7 @@ impl Held {
         let mut parts =
             [flight.as_ref().map_or(&[][..], Flight::payloads), &[encode(&entry.lineage)]].concat();
         parts.insert(0, frame_start(&Record::Entry(entry), &parts));
-        Self {
-            at,
-            parts,
-            streamed: 0,
-            message: None,
-            pieces: None,
-            start,
-            next,
-            histories,
-            flight,
-            committed: None,
-        }
+        Self { at, parts, message: None, pieces: None, start, next, histories, flight, committed: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -89,13 +76,7 @@ impl Held {
         let cut = || {
             let links =
                 group.members.iter().filter_map(|&keeper| group.mesh.links.get(&group.link_to(keeper)?));
-            if !crate::tries('s') {
-                return pieces::cut(self.at, &self.parts, links);
-            }
-            let (ahead, rest) = self.parts[1..].split_at(self.streamed);
-            let lens = [self.parts[0].len(), ahead.iter().map(Bytes::len).sum()]
-                .map(|len| (len as u32).to_le_bytes());
-            pieces::cut(self.at, &[&[lens.concat().into(), self.parts[0].clone()], rest].concat(), links)
+            pieces::cut(self.at, &self.parts, links)
         };
         self.pieces.get_or_insert_with(cut).clone()
     }

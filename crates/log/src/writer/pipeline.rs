@@ -64,11 +64,6 @@ pub struct Pipeline {
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
-    /// How many of the next entry's generations have gone ahead of it.
-    streamed: usize,
-    /// A flight is about to close, and a mark waits to go with it.
-    pub closes_soon: bool,
-    pub owes_mark: bool,
     /// How long the quickest quorum takes for a sync.
     sync_time: Duration,
     /// A quorum has synced the entries up to here.
@@ -131,9 +126,6 @@ impl Pipeline {
             bytes: 0,
             followers: BTreeMap::new(),
             marks_due: None,
-            streamed: 0,
-            closes_soon: false,
-            owes_mark: false,
             sync_time: Duration::ZERO,
             stored: adopted.index,
             committed: adopted.index,
@@ -246,17 +238,7 @@ impl Pipeline {
     /// The flights that wait only for their marks, oldest first.
     pub fn stored_flights(&self) -> impl Iterator<Item = &Flight> {
         let place = |index| (index - self.dropped) as usize;
-        self.held
-            .range(
-                place(self.committed)..place(if crate::tries('n') {
-                    self.committed
-                } else if crate::tries('c') {
-                    self.tip()
-                } else {
-                    self.stored
-                }),
-            )
-            .filter_map(Held::flight)
+        self.held.range(place(self.committed)..place(self.stored)).filter_map(Held::flight)
     }
 
     /// Whether another flight may be added.
@@ -292,24 +274,7 @@ impl Pipeline {
             payloads: Default::default(),
         };
         let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next, histories));
-        held.streamed = std::mem::take(&mut self.streamed);
         (self.bytes, self.numbered) = (self.bytes + held.bytes(), next);
-    }
-
-    /// Sends the open flight's generations ahead of its header.
-    pub fn stream(&mut self, generations: &[bytes::Bytes], group: &Group, out: &mut Outbox) {
-        if generations.len() > self.streamed {
-            let links = Vec::from_iter(self.audience.iter().filter_map(|&keeper| group.link_to(keeper)));
-            let at =
-                crate::pieces::ahead(Position { epoch: self.epoch, index: self.tip() + 1 }, self.streamed);
-            let frames = crate::pieces::cut(
-                at,
-                &generations[self.streamed..],
-                links.iter().map(|link| &group.mesh.links[link]),
-            );
-            links.into_iter().for_each(|link| out.frames(link, frames.clone()));
-            self.streamed = generations.len();
-        }
     }
 
     /// Sends each keeper what its window allows.
@@ -334,13 +299,7 @@ impl Pipeline {
                     carried(keeper, busy, group).unwrap_or(window).min(MAX_POSTED)
                 };
                 let limit = self.bytes_upto(synced) + window.min(most);
-                let is_lazy = crate::tries('l') && at == 2 && follower.framed;
-                let rests = is_lazy && out.now < follower.next_bunch;
-                if is_lazy && !rests && follower.sent < last {
-                    follower.next_bunch = out.now + Duration::from_millis(20);
-                }
-                while !rests
-                    && follower.sent < last
+                while follower.sent < last
                     && self.bytes_upto(follower.sent) < limit
                     && follower.link_free <= out.now + MOST_QUEUE
                 {
@@ -383,12 +342,6 @@ impl Pipeline {
         self.marks_due = None;
         for &keeper in &self.audience {
             let follower = followers.entry(keeper).or_default();
-            if hurry
-                && ((crate::tries('m') || (crate::tries('l') && self.audience.get(2) == Some(&keeper)))
-                    && follower.checked < self.stored)
-            {
-                continue;
-            }
             let index = self.stored.min(follower.sent).max(self.dropped);
             let commit = Some(self.position(index)).filter(|at| at.epoch == self.epoch);
             let history = self.history_at(index).unwrap_or_default().entries;
@@ -471,10 +424,7 @@ impl Pipeline {
                 reports.reached(&self.electorate, out.now, |_, report| Some(Reverse(report.sync_time)));
             self.sync_time = quickest.map_or(self.sync_time, |Reverse(time)| time.min(SILENCE));
             self.stored = stored;
-            self.owes_mark = self.closes_soon;
-            if !self.owes_mark {
-                self.mark(expired, bequest, true, group, out);
-            }
+            self.mark(expired, bequest, true, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.

@@ -84,11 +84,6 @@ impl Packer {
         self.closed.generations().len() + usize::from(self.open.is_some())
     }
 
-    /// The generations that no more batches can join.
-    pub fn closed(&self) -> &[Bytes] {
-        &self.closed.0.1
-    }
-
     /// Whether no batch at all would fit.
     pub fn is_full(&self) -> bool {
         self.closed.generations().len() == MAX_FLIGHT_GENERATIONS
