@@ -77,9 +77,9 @@ impl Sender {
 
     /// Encodes the next flight while it is being committed, and sends nothing. Should another commit in its place, only
     /// the work is lost.
-    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) {
+    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan, now: Time) {
         let route = self.route(flight, plan);
-        let prepared = self.has_children(&route, out.now).then(|| self.encode(flight, &route)).flatten();
+        let prepared = self.has_children(&route, now).then(|| self.encode(flight, &route)).flatten();
         self.is_stuck = prepared.is_none();
         self.prepared.extend(prepared);
     }

@@ -20,6 +20,29 @@ fn frames(net: &mut Net, lens: &[usize]) -> Vec<Bytes> {
 }
 
 #[test]
+fn preparing_sends_nothing_and_changes_no_frame_even_if_a_prepared_flight_never_commits() {
+    let sent = |prepared: &[usize]| {
+        let (mut net, mut sent) = (Net::new(CHAIN), Vec::new());
+        let (flights, plan) = ([(); 4].map(|()| net.flight(&[48_000, 100])), net.plan.clone());
+        net.with("s", |part, out| {
+            let Part::Source(sender) = part else { unreachable!() };
+            prepared.iter().for_each(|&at| sender.prepare(&flights[at], &plan, out.now));
+            assert_eq!(sender.prepared(), Some(prepared.len()));
+            [0, 2, 3].into_iter().for_each(|at| sender.send(&flights[at], &plan, out));
+            for action in out.actions.drain(..) {
+                let Action::Frames { frames, .. } = action else { panic!("{action:?}") };
+                sent.push(frames);
+            }
+        });
+        sent
+    };
+    assert_eq!(sent(&[]).len(), 3);
+    for prepared in [&[0][..], &[0, 2, 3], &[0, 1, 2], &[1, 2]] {
+        assert!(sent(prepared) == sent(&[]), "{prepared:?}");
+    }
+}
+
+#[test]
 fn a_flight_of_usual_batches_is_one_run_of_frames_that_fit_ipv6() {
     let frames = frames(&mut Net::new(CHAIN), &[48_000; 8]);
     assert!(frames.iter().all(|frame| frame.len() == 1421 + FRAME_HEAD_BYTES && frame.len() <= 1430));

@@ -175,7 +175,7 @@ impl Machine for Source {
             Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),
             Input::Tick => {
                 if let Some((flight, plan)) = self.unprepared().map(|it| (it.0.clone(), it.1.clone())) {
-                    self.sender.prepare(&flight, &plan, io);
+                    self.sender.prepare(&flight, &plan, io.now);
                 }
                 self.send(io);
                 self.sender.tick(io);
