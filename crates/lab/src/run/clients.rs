@@ -35,24 +35,28 @@ const RETRY: Duration = Duration::from_millis(50);
 /// A publisher that woke for each of 100,000 batches a second would take a core for that. A batch's latency counts from
 /// when it was due, so this wait is in it.
 const LEAST_BETWEEN_RINGS: Duration = Duration::from_micros(200);
+/// In a loaded mesh the client sends four bundles a flight, so waking more often than this would hasten nothing.
+const RINGS_A_FLIGHT: u32 = 8;
 
 /// A timer that keeps time to microseconds, where tokio's own have milliseconds.
 struct Alarm {
     timer: pipe::Receiver,
     rang: Instant,
+    /// The least time between rings.
+    gap: Duration,
 }
 
 impl Alarm {
-    fn new() -> io::Result<Self> {
+    fn new(gap: Duration) -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         // It reads like a pipe: eight bytes each time it rings.
-        pipe::Receiver::from_owned_fd_unchecked(timer).map(|timer| Self { timer, rang: Instant::now() })
+        pipe::Receiver::from_owned_fd_unchecked(timer).map(|timer| Self { timer, rang: Instant::now(), gap })
     }
 
     async fn sleep(&mut self, span: Duration) -> anyhow::Result<()> {
         if !span.is_zero() {
-            let span = span.max(LEAST_BETWEEN_RINGS.saturating_sub(self.rang.elapsed()));
+            let span = span.max(self.gap.saturating_sub(self.rang.elapsed()));
             let once = Itimerspec { it_interval: Timespec::default(), it_value: span.try_into()? };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
             self.timer.read_u64().await?;
@@ -128,6 +132,7 @@ impl Clients {
         window: usize,
         valid_for: Option<Duration>,
         confirms: bool,
+        flight_gap: Duration,
     ) -> io::Result<oneshot::Sender<Load>> {
         let (this, (give, load)) = (self.clone(), oneshot::channel());
         alone("publisher", async move {
@@ -138,7 +143,8 @@ impl Clients {
                 let publisher = builder.open().await?;
                 this.note(Note::Opened);
                 let Ok(load) = load.await else { return Ok(()) };
-                this.offer(stream, publisher, load, valid_for, receipts).await
+                let alarm = Alarm::new(LEAST_BETWEEN_RINGS.max(flight_gap / RINGS_A_FLIGHT))?;
+                this.offer(stream, publisher, (load, alarm), valid_for, receipts).await
             };
             let (offered, settled) = tokio::join!(offer, this.await_receipts(stream, awaited, confirmer));
             if let Err(error) = settled.and(offered) {
@@ -152,11 +158,10 @@ impl Clients {
         &self,
         stream: usize,
         mut publisher: Publisher,
-        load: Load,
+        (load, mut alarm): (Load, Alarm),
         valid_for: Option<Duration>,
         receipts: mpsc::UnboundedSender<Receipt>,
     ) -> anyhow::Result<()> {
-        let mut alarm = Alarm::new()?;
         // An earlier run of the lab on this host may have got some of the way.
         let committed = publisher.last_request();
         for due in load {
