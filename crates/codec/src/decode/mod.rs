@@ -13,9 +13,17 @@ mod reduce;
 mod toom;
 mod word;
 
+use std::cell::RefCell;
+
 use rankcast_field::Engine;
 
-use self::{fold::Folder, locate::Locator, moore::Moore, reduce::Reducer, word::Word};
+use self::{
+    fold::{Folder, Secret},
+    locate::Locator,
+    moore::Moore,
+    reduce::Reducer,
+    word::Word,
+};
 use crate::Shape;
 
 /// What a decode corrected. Always 2 · errors + erasures + deviations ≤ n − k.
@@ -44,15 +52,26 @@ pub struct Undecodable {
     pub independent: usize,
 }
 
-/// Decodes generations of any shape. It keeps its working memory, so once warm it allocates nothing.
+/// Decodes generations of any shape. Its thread keeps the working memory, so once warm it allocates nothing.
 #[derive(Clone)]
 pub struct Decoder {
     engine: Engine,
+    secret: Box<Secret>,
+}
+
+/// Working memory, which carries nothing from one decode to the next.
+#[derive(Default)]
+struct Workspace {
     reducer: Reducer,
     word: Word,
     folder: Folder,
     locator: Locator,
     moore: Moore,
+}
+
+thread_local! {
+    /// All of a thread's streams share it, so it is likelier to be in a cache.
+    static WORKSPACE: RefCell<Workspace> = RefCell::default();
 }
 
 impl std::fmt::Debug for Decoder {
@@ -70,14 +89,7 @@ impl Decoder {
 
     /// [`Decoder::new`] on a chosen engine.
     pub fn with_engine(engine: Engine, seed: [u8; 32]) -> Self {
-        Self {
-            engine,
-            reducer: Reducer::default(),
-            word: Word::default(),
-            folder: Folder::new(seed),
-            locator: Locator::default(),
-            moore: Moore::default(),
-        }
+        Self { engine, secret: Box::new(Secret::new(seed)) }
     }
 
     /// Decodes any number of packets, in any order, into the first [`Shape::capacity`] bytes of `batch`.
@@ -109,14 +121,17 @@ impl Decoder {
             return Err(Undecodable { independent: 0 });
         }
         let batch = &mut batch[..shape.capacity()];
-        let reduced = self.reducer.reduce(self.engine, shape, (packets, reserve), batch, &mut self.word);
-        let independent = shape.n - self.reducer.erased.len();
-        reduced.and_then(|()| self.correct(shape, batch)).ok_or(Undecodable { independent })
+        WORKSPACE.with_borrow_mut(|space| {
+            let reduced =
+                space.reducer.reduce(self.engine, shape, (packets, reserve), batch, &mut space.word);
+            let independent = shape.n - space.reducer.erased.len();
+            reduced.and_then(|()| self.correct(space, shape, batch)).ok_or(Undecodable { independent })
+        })
     }
 
-    fn correct(&mut self, shape: Shape, batch: &mut [u8]) -> Option<Errata> {
-        let Self { engine, reducer: Reducer { erased, deviations, .. }, word, folder, locator, moore } = self;
-        let (engine, r) = (*engine, shape.r());
+    fn correct(&mut self, space: &mut Workspace, shape: Shape, batch: &mut [u8]) -> Option<Errata> {
+        let Workspace { reducer: Reducer { erased, deviations, .. }, word, folder, locator, moore } = space;
+        let (engine, r) = (self.engine, shape.r());
         let mut errata = Errata { errors: 0, erasures: erased.len(), deviations: deviations.rank() };
 
         let is_codeword = !word.compute_syndromes(engine, shape, batch, r);
@@ -126,7 +141,8 @@ impl Decoder {
 
         let syndromes = (0..r).map(|s| word.syndromes.onward(s));
         let values = (0..errata.deviations).map(|i| deviations.rows.onward(i));
-        let folded = folder.fold(engine, shape, r + errata.deviations, syndromes.chain(values));
+        let folded =
+            folder.fold(engine, &mut self.secret, shape, r + errata.deviations, syndromes.chain(values));
         let (syndromes, values) = folded.split_at(r);
         locator.locate(engine, moore, shape.n, syndromes, erased, values)?;
         // The locators explain all r folded syndromes. Unless the fold lost rank, they explain those at full
