@@ -17,6 +17,13 @@ use super::{deferred::Deferred, judge::Judge, rooms::Rooms};
 const MAX_KNOWN: usize = 128;
 /// By then their flights have lapsed. A sparse stream would otherwise fill megabytes with what nobody reads.
 const KNOWN_FOR: Duration = Duration::from_secs(1);
+/// Where packets do not straggle, a batch is kept only this long once its feeds have finished. The next flight is then
+/// decoded into the same memory, and a load that begins touches no new pages.
+const SETTLED: Duration = Duration::from_millis(2);
+/// Packets are expected to straggle for this long after one has. A wrong guess costs a repair.
+const STRAGGLING: Duration = Duration::from_secs(60);
+/// Batches are then kept for so many times as long as the latest packets needed.
+const MARGIN: u32 = 4;
 /// A stream of this declared rate fills their memory in a moment, so it is prepared at the start.
 const BUSY_RATE: u32 = 1_000;
 /// A liar can waste one decode in so many.
@@ -34,12 +41,22 @@ struct Known {
     awaited: bool,
 }
 
+/// A spell in which packets are expected after their feeds have finished.
+#[derive(Clone, Copy, Debug)]
+struct Straggling {
+    /// How long batches are kept for them, and since when.
+    kept_for: Duration,
+    since: Time,
+    until: Time,
+}
+
 #[derive(Debug)]
 pub struct Desk {
     pub judge: Judge,
     known: BTreeMap<Seq, Known>,
     /// How long a batch can be fetched.
     pub retention: Duration,
+    straggling: Option<Straggling>,
     /// When packets last came for a batch that had left no checksums.
     surprised: Option<Time>,
     /// The caller needs nothing below this number.
@@ -65,6 +82,7 @@ impl Desk {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
             retention: identity.mesh.retention,
+            straggling: None,
             surprised: None,
             next: 0,
             deferred: Deferred::default(),
@@ -79,9 +97,17 @@ impl Desk {
     pub fn learn(&mut self, batch: &Generation, awaited: bool, now: Time) {
         self.deferred.learn(batch);
         self.known.insert(batch.seq(), Known { batch: batch.clone(), learned: now, awaited });
+        self.sweep(now);
+    }
+
+    /// Lets go of the batches that no packet is expected for.
+    pub fn sweep(&mut self, now: Time) {
+        self.straggling.take_if(|spell| spell.until <= now);
+        let settled = self.straggling.map_or(SETTLED, |spell| spell.kept_for);
+        let life = |known: &Known| if known.awaited { KNOWN_FOR } else { settled };
         while let crowded = self.known.len() > MAX_KNOWN
             && let Some(oldest) = self.known.first_entry()
-            && (crowded || now.since(oldest.get().learned) > KNOWN_FOR)
+            && (crowded || now.since(oldest.get().learned) > life(oldest.get()))
         {
             let Known { batch, awaited, .. } = oldest.remove();
             // An uplink that has sent more after it had finished may do so again.
@@ -91,6 +117,23 @@ impl Desk {
             self.judge.rooms.recycle(batch);
         }
         self.judge.checksums.expire(self.retention, now);
+    }
+
+    /// Notes that packets have come so long after their batch although their feeds had finished, or that they may.
+    pub fn expect_stragglers(&mut self, late: Duration, now: Time) {
+        let (kept_for, until) = ((MARGIN * late.max(SETTLED)).min(KNOWN_FOR), now + STRAGGLING);
+        self.straggling = Some(match self.straggling {
+            Some(spell) if spell.kept_for >= kept_for => Straggling { until, ..spell },
+            _ => Straggling { kept_for, since: now, until },
+        });
+    }
+
+    /// Notes that packets have come for a batch that has been decoded, or is not needed.
+    pub fn came_after(&mut self, seq: Seq, now: Time) {
+        match self.known.get(&seq) {
+            Some(known) if known.awaited => {}
+            known => self.expect_stragglers(known.map_or(KNOWN_FOR, |it| now.since(it.learned)), now),
+        }
     }
 
     /// Notes that every feed has finished sending a batch.
@@ -107,7 +150,9 @@ impl Desk {
         now: Time,
     ) -> Option<bool> {
         let verdict = self.judge.all_sum_up(terms, generation, packets);
-        if verdict.is_none() && terms.header().seqs_of(generation).start < self.next {
+        // Checksums cost an encoding for each batch, so keeping the batches is tried first.
+        let was_kept = self.straggling.is_some_and(|spell| now.since(spell.since) > spell.kept_for);
+        if verdict.is_none() && was_kept && terms.header().seqs_of(generation).start < self.next {
             self.surprised = Some(now);
         }
         verdict

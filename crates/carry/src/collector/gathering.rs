@@ -93,6 +93,7 @@ impl Gathering {
         if packets.len() < self.shape.n && !(cue.due || cue.feed_finished) {
             return Outcome::Waiting;
         }
+        receiver.desk.sweep(receiver.out.now);
         if let Some((batch, finding)) = self.decode_unranked(terms, packets, receiver) {
             return Outcome::Decoded(batch, finding);
         }

@@ -79,6 +79,9 @@ impl Landing {
     pub fn arrive(&mut self, arrival: Arrival, receiver: &mut Receiver) {
         let Arrival { parcel: id, generations, finished, evidence, packets, .. } = arrival;
         if let Some(evidence) = evidence {
+            if self.route.feeds[id.feed].is_dormant() {
+                receiver.desk.expect_stragglers(2 * Feed::GRACE, receiver.out.now);
+            }
             let trust = self.trust(id, &evidence, receiver);
             self.parcels.push(Parcel { id, evidence, trust });
         }

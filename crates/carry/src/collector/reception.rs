@@ -120,6 +120,9 @@ impl Reception {
                 }
             }
         }
+        if self.is_unchecked() {
+            receiver.desk.came_after(seq, receiver.out.now);
+        }
         if cue.exhausted {
             receiver.desk.complete(seq);
         }
