@@ -1,12 +1,12 @@
-//! Wakes a lane's clients once for all that one input brings them, and lends the first few its thread.
+//! Wakes a worker's clients once for all that one round brings them, and lends the first few its thread.
 
 use std::{
     cell::{Cell, RefCell},
     task::Waker,
 };
 
-/// How many clients a lane serves by itself after one input. Serving one costs little more than waking a thread to do
-/// it, and the limit keeps a crowd of them from holding the lane up.
+/// How many clients a worker serves by itself after one round. Serving one costs little more than waking a thread to do
+/// it, and the limit keeps a crowd of them from holding its lanes up.
 const LOANS: u32 = 2;
 
 thread_local! {
@@ -15,7 +15,7 @@ thread_local! {
     static LOANS_LEFT: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Wakes a client. In a lane's callback, that waits until the lane has given all its answers to the input in hand.
+/// Wakes a client. In a lane's callback, that waits for the end of the worker's round.
 pub fn wake(waker: Waker) {
     if IS_GATHERING.get() { GATHERED.with_borrow_mut(|gathered| gathered.push(waker)) } else { waker.wake() }
 }
@@ -25,7 +25,7 @@ pub fn borrow_thread() -> bool {
     LOANS_LEFT.replace(LOANS_LEFT.get().saturating_sub(1)) > 0
 }
 
-/// Runs a lane's callbacks, and then wakes those that they have asked to [`wake`].
+/// Runs lanes' callbacks, and then wakes those that they have asked to [`wake`].
 pub(crate) fn gather(callbacks: impl FnOnce()) {
     IS_GATHERING.set(true);
     callbacks();

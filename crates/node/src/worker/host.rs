@@ -21,7 +21,6 @@ use crate::{
     memos,
     net::{Net, Outlet},
     shared::lock,
-    wakes,
 };
 
 /// The same call gave the node its seed, and Linux does not fail it afterwards. Every nonce has that seed in it too.
@@ -142,22 +141,20 @@ impl Host<Arc<Outlet>> for Thread {
 
     fn act(&mut self, start: u64, out: &mut Output) -> Option<Input> {
         let (shared, callers, mut disk) = (&self.shared, self.callers.get_mut(&out.io.lane)?, Vec::new());
-        wakes::gather(|| {
-            for action in out.io.actions.drain(..) {
-                match action {
-                    Action::Frames { .. } | Action::Message { .. } => {
-                        unreachable!("the driver has sent them")
-                    }
-                    Action::Disk(request) => disk.push(request),
-                    Action::Reply(reply) => callers.answer(reply, out.io.now),
-                    Action::Event(event) => shared.events.event(event),
-                    Action::Adopt(mesh) => shared.mailboxes[0].post(Mail::Net(NetMail::Adopt(mesh))),
+        for action in out.io.actions.drain(..) {
+            match action {
+                Action::Frames { .. } | Action::Message { .. } => {
+                    unreachable!("the driver has sent them")
                 }
+                Action::Disk(request) => disk.push(request),
+                Action::Reply(reply) => callers.answer(reply, out.io.now),
+                Action::Event(event) => shared.events.event(event),
+                Action::Adopt(mesh) => shared.mailboxes[0].post(Mail::Net(NetMail::Adopt(mesh))),
             }
-            if !disk.is_empty() {
-                shared.disk.request(out.io.lane, start, disk);
-            }
-        });
+        }
+        if !disk.is_empty() {
+            shared.disk.request(out.io.lane, start, disk);
+        }
         callers.next_credit().map(Input::Request)
     }
 

@@ -19,7 +19,7 @@ use crate::{
     mailbox::Inbox,
     net::{Held, Net, Outlet, Reader},
     shared::{Shared, lock},
-    sizing,
+    sizing, wakes,
 };
 
 /// The longest sleep. Sleeps stand still in a suspend, while the node's clock runs on.
@@ -107,7 +107,7 @@ impl Worker {
         readable.splice(..0, thread.reader.spilled());
         let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
         thread.held.release(thread.index);
-        driver.round(readable, now + sleep, thread);
+        wakes::gather(|| driver.round(readable, now + sleep, thread));
         let bytes = thread.reader.take_count();
         woke.into_iter().for_each(|(moderation, at)| moderation.woke(at, bytes));
     }
