@@ -129,9 +129,3 @@ impl<O: Clone> Worker<O> {
         *deadline = machine.deadline();
     }
 }
-impl Running {
-    pub fn warm(&self) {
-        rankcast_field::prefetch_parts(&*self.machine);
-        rankcast_field::prefetch_parts(&*self.out);
-    }
-}

@@ -73,11 +73,6 @@ impl<O: Clone> Worker<O> {
     pub fn open(&mut self, run: Run, host: &mut dyn Host<O>) {
         let (link, count) = (run.link, run.count());
         let lane = run.lane().filter(|lane| self.lanes.contains_key(lane));
-        if count > 8
-            && let Some(r) = lane.and_then(|l| self.lanes.get(&l))
-        {
-            r.warm()
-        }
         match lane.and_then(|lane| Some((lane, self.ports.open(lane, run, host)?))) {
             None => host.count(Counter::Stray, count),
             Some((_, frames)) if frames.is_empty() => {}

@@ -21,7 +21,7 @@ mod rows;
 pub mod scalar;
 
 pub use block::{BLOCK, Block};
-pub use cache::*;
+pub use cache::prefetch;
 pub use engine::Engine;
 pub use kernels::element::POWERS;
 pub use kernels::eliminate::Pivots;

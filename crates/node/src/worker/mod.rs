@@ -106,9 +106,6 @@ impl Worker {
         }
         readable.splice(..0, thread.reader.spilled());
         let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
-        if !readable.is_empty() && clock::now().since(now).as_micros() > 500 {
-            rankcast_field::prefetch_code();
-        }
         thread.held.release(thread.index);
         wakes::gather(|| driver.round(readable, now + sleep, thread));
         let bytes = thread.reader.take_count();
