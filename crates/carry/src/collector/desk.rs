@@ -1,6 +1,9 @@
 //! What a receiver's flights share: the batches that it has, and its budgets for audits and reports.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,9 +47,8 @@ struct Known {
 /// A spell in which packets are expected after their feeds have finished.
 #[derive(Clone, Copy, Debug)]
 struct Straggling {
-    /// How long batches are kept for them, and since when.
+    /// How long batches are kept for them.
     kept_for: Duration,
-    since: Time,
     until: Time,
 }
 
@@ -56,6 +58,8 @@ pub struct Desk {
     known: BTreeMap<Seq, Known>,
     /// How long a batch can be fetched.
     pub retention: Duration,
+    /// The newest batches that it let go of because no packet was expected, and when it had learned each.
+    settled: VecDeque<(Seq, Time)>,
     straggling: Option<Straggling>,
     /// When packets last came for a batch that had left no checksums.
     surprised: Option<Time>,
@@ -82,6 +86,7 @@ impl Desk {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
             retention: identity.mesh.retention,
+            settled: VecDeque::new(),
             straggling: None,
             surprised: None,
             next: 0,
@@ -103,13 +108,19 @@ impl Desk {
     /// Lets go of the batches that no packet is expected for.
     pub fn sweep(&mut self, now: Time) {
         self.straggling.take_if(|spell| spell.until <= now);
-        let settled = self.straggling.map_or(SETTLED, |spell| spell.kept_for);
-        let life = |known: &Known| if known.awaited { KNOWN_FOR } else { settled };
+        let kept_for = self.kept_for();
+        let life = |known: &Known| if known.awaited { KNOWN_FOR } else { kept_for };
         while let crowded = self.known.len() > MAX_KNOWN
             && let Some(oldest) = self.known.first_entry()
             && (crowded || now.since(oldest.get().learned) > life(oldest.get()))
         {
-            let Known { batch, awaited, .. } = oldest.remove();
+            let Known { batch, awaited, learned } = oldest.remove();
+            self.settled.drain(
+                ..(self.settled.len() + self.known.len() + 1)
+                    .saturating_sub(MAX_KNOWN)
+                    .min(self.settled.len()),
+            );
+            self.settled.extend((!crowded).then_some((batch.seq(), learned)));
             // An uplink that has sent more after it had finished may do so again.
             if awaited || self.surprised.is_some_and(|at| now.since(at) < self.retention) {
                 self.judge.keep_checksums(&batch, now);
@@ -121,19 +132,28 @@ impl Desk {
 
     /// Notes that packets have come so long after their batch although their feeds had finished, or that they may.
     pub fn expect_stragglers(&mut self, late: Duration, now: Time) {
-        let (kept_for, until) = ((MARGIN * late.max(SETTLED)).min(KNOWN_FOR), now + STRAGGLING);
-        self.straggling = Some(match self.straggling {
-            Some(spell) if spell.kept_for >= kept_for => Straggling { until, ..spell },
-            _ => Straggling { kept_for, since: now, until },
-        });
+        let kept_for = (MARGIN * late.max(SETTLED)).clamp(self.kept_for(), KNOWN_FOR);
+        self.straggling = Some(Straggling { kept_for, until: now + STRAGGLING });
+    }
+
+    /// How long a batch is kept although its feeds have finished.
+    fn kept_for(&self) -> Duration {
+        self.straggling.map_or(SETTLED, |spell| spell.kept_for)
     }
 
     /// Notes that packets have come for a batch that has been decoded, or is not needed.
     pub fn came_after(&mut self, seq: Seq, now: Time) {
         match self.known.get(&seq) {
             Some(known) if known.awaited => {}
-            known => self.expect_stragglers(known.map_or(KNOWN_FOR, |it| now.since(it.learned)), now),
+            Some(known) => self.expect_stragglers(now.since(known.learned), now),
+            None => self.expect_stragglers(self.settled_for(seq, now).unwrap_or(KNOWN_FOR), now),
         }
+    }
+
+    /// The age of a batch that it has let go of, and could have kept until now.
+    fn settled_for(&self, seq: Seq, now: Time) -> Option<Duration> {
+        let &(_, learned) = self.settled.iter().rfind(|(settled, _)| *settled == seq)?;
+        Some(now.since(learned)).filter(|&age| age <= KNOWN_FOR)
     }
 
     /// Notes that every feed has finished sending a batch.
@@ -150,9 +170,9 @@ impl Desk {
         now: Time,
     ) -> Option<bool> {
         let verdict = self.judge.all_sum_up(terms, generation, packets);
-        // Checksums cost an encoding for each batch, so keeping the batches is tried first.
-        let was_kept = self.straggling.is_some_and(|spell| now.since(spell.since) > spell.kept_for);
-        if verdict.is_none() && was_kept && terms.header().seqs_of(generation).start < self.next {
+        // Checksums cost an encoding for each batch, so they are only for what keeping the batch would not have served.
+        let seq = terms.header().seqs_of(generation).start;
+        if verdict.is_none() && seq < self.next && self.settled_for(seq, now).is_none() {
             self.surprised = Some(now);
         }
         verdict
