@@ -17,6 +17,11 @@ impl FeedTies {
         Self { queue, streams }
     }
 
+    /// A count that rises whenever any stream's ties change.
+    pub fn changes(&self) -> u64 {
+        self.queue.tie_changes()
+    }
+
     /// Each stream, in the order of the starts, with its ties as they are now.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Ties)> {
         self.streams.iter().enumerate().map(|(index, name)| (&**name, self.queue.ties(index)))

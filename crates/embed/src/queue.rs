@@ -36,6 +36,8 @@ struct Shared {
     /// The turns and arrivals of those that have been taken, and are still on their way to the reader.
     lent: VecDeque<(u64, Time)>,
     turns: u64,
+    /// How often any stream's ties have changed.
+    tie_changes: u64,
     streams: Vec<Standing>,
     /// The streams whose subscription has ended, until the feed has looked into why.
     closed: Vec<usize>,
@@ -159,6 +161,10 @@ impl Queue {
         self.lock().streams[stream].ages.ties.clone()
     }
 
+    pub fn tie_changes(&self) -> u64 {
+        self.lock().tie_changes
+    }
+
     /// When the reader must be told of a silence, unless a lease is renewed, or that it is behind, unless it reads.
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
@@ -194,6 +200,11 @@ impl Queue {
 }
 
 impl Shared {
+    fn tie(&mut self, stream: usize, ties: Ties) {
+        self.streams[stream].ages.tie(ties);
+        self.tie_changes += 1;
+    }
+
     fn push(&mut self, mut entry: Entry) {
         let standing = &mut self.streams[entry.stream];
         let history = std::mem::take(&mut standing.history);
@@ -301,7 +312,7 @@ impl Inlet {
             // They come every second, and must not wake a reader that has nothing to read.
             let mut shared = self.queue.lock();
             if shared.ended.is_none() && shared.entries.is_empty() && shared.lent.is_empty() {
-                return shared.streams[self.stream].ages.tie(ties.clone());
+                return shared.tie(self.stream, ties.clone());
             }
         }
         self.queue.update(|shared| match answer {
@@ -310,7 +321,7 @@ impl Inlet {
             }
             Answer::History(history) => shared.streams[self.stream].history = history,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
-            Answer::Ties(ties) => shared.streams[self.stream].ages.tie(ties),
+            Answer::Ties(ties) => shared.tie(self.stream, ties),
             // What is lent is out of reach, so its reader has to subscribe again.
             Answer::ClockLost if !shared.lent.is_empty() => {
                 shared.entries.clear();

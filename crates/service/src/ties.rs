@@ -28,7 +28,7 @@ impl TiedCalls {
         let (feed, mut calls) = (Arc::new(feed), lock(&self.0));
         calls.retain(|_, call| call.strong_count() > 0);
         calls.entry(call_id).or_insert(Arc::downgrade(&feed));
-        ClientTies { sent: vec![(None, false); feed.iter().count()], feed, asked: first }
+        ClientTies { sent: vec![(None, false); feed.iter().count()], feed, asked: first, holds: None }
     }
 
     /// Answers `GetTies`.
@@ -46,11 +46,13 @@ pub struct ClientTies {
     asked: Asked,
     /// For each stream: the last tie that was sent, and whether the receiver had given up waiting for another.
     sent: Vec<(Option<proto::Tie>, bool)>,
+    /// The count of the feed's changes that `sent` covers, and until when time alone changes none of it.
+    holds: Option<(u64, Time)>,
 }
 
 impl ClientTies {
     pub fn hear(&mut self, clock_us: u64, now: Time) {
-        self.asked = (clock_us, now);
+        (self.asked, self.holds) = ((clock_us, now), None);
     }
 
     /// Whether the client may be holding one stream's batches back for want of a tie, and has others.
@@ -62,12 +64,20 @@ impl ClientTies {
 
     /// What the client has yet to be told.
     pub fn changed(&mut self, now: Time) -> Vec<proto::StreamTies> {
+        let (changes, mut until) = (self.feed.changes(), Time::NEVER);
+        if self.holds.is_some_and(|(covered, until)| covered == changes && now < until) {
+            return Vec::new();
+        }
         let changed = self.sent.iter_mut().zip(self.feed.iter()).filter_map(|(sent, (stream, ties))| {
+            let ends = ties.list.iter().map(|tie| tie.lapses).chain([ties.patience]);
+            until = ends.filter(|&end| now < end).fold(until, Time::min);
             let news = to_proto(stream, &ties, self.asked, now);
             let told = (news.ties.last().copied().or(sent.0), news.withheld);
             (std::mem::replace(sent, told) != told).then_some(news)
         });
-        changed.collect()
+        let changed = changed.collect();
+        self.holds = Some((changes, until));
+        changed
     }
 }
 
