@@ -108,26 +108,29 @@ impl Desk {
     /// Lets go of the batches that no packet is expected for.
     pub fn sweep(&mut self, now: Time) {
         self.straggling.take_if(|spell| spell.until <= now);
-        let kept_for = self.kept_for();
-        let life = |known: &Known| if known.awaited { KNOWN_FOR } else { kept_for };
         while let crowded = self.known.len() > MAX_KNOWN
-            && let Some(oldest) = self.known.first_entry()
-            && (crowded || now.since(oldest.get().learned) > life(oldest.get()))
+            && let Some((&seq, oldest)) = self.known.first_key_value()
+            && (crowded || now.since(oldest.learned) > KNOWN_FOR)
         {
-            let Known { batch, awaited, learned } = oldest.remove();
-            self.settled.drain(
-                ..(self.settled.len() + self.known.len() + 1)
-                    .saturating_sub(MAX_KNOWN)
-                    .min(self.settled.len()),
-            );
-            self.settled.extend((!crowded).then_some((batch.seq(), learned)));
-            // An uplink that has sent more after it had finished may do so again.
-            if awaited || self.surprised.is_some_and(|at| now.since(at) < self.retention) {
-                self.judge.keep_checksums(&batch, now);
-            }
-            self.judge.rooms.recycle(batch);
+            self.forget(seq, now);
         }
+        while let Some((&seq, oldest)) = self.known.iter().find(|(_, known)| !known.awaited)
+            && now.since(oldest.learned) > self.kept_for()
+        {
+            self.settled.push_front((seq, oldest.learned));
+            self.forget(seq, now);
+        }
+        self.settled.truncate(MAX_KNOWN - self.known.len());
         self.judge.checksums.expire(self.retention, now);
+    }
+
+    fn forget(&mut self, seq: Seq, now: Time) {
+        let Some(Known { batch, awaited, .. }) = self.known.remove(&seq) else { return };
+        // An uplink that has sent more after it had finished may do so again.
+        if awaited || self.surprised.is_some_and(|at| now.since(at) < self.retention) {
+            self.judge.keep_checksums(&batch, now);
+        }
+        self.judge.rooms.recycle(batch);
     }
 
     /// Notes that packets have come so long after their batch although their feeds had finished, or that they may.
@@ -152,7 +155,7 @@ impl Desk {
 
     /// The age of a batch that it has let go of, and could have kept until now.
     fn settled_for(&self, seq: Seq, now: Time) -> Option<Duration> {
-        let &(_, learned) = self.settled.iter().rfind(|(settled, _)| *settled == seq)?;
+        let &(_, learned) = self.settled.iter().find(|(settled, _)| *settled == seq)?;
         Some(now.since(learned)).filter(|&age| age <= KNOWN_FOR)
     }
 
