@@ -15,6 +15,9 @@ pub trait Host<O> {
     /// The monotonic clock.
     fn now(&self) -> Time;
 
+    /// The wall clock, in Unix microseconds.
+    fn wall(&self) -> u64;
+
     /// Hears of `count` pieces of work, with so many `bytes` in all. A simulated clock moves on by their cost.
     fn spend(&mut self, _work: Work, _count: usize, _bytes: usize) {}
 

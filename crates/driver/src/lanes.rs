@@ -112,8 +112,8 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, .. } if !self.ports.is_up(link) && lane != Lane::Mesh => {
                         host.count(Counter::MessagesDropped, 1);
                     }
-                    Action::Message { link, lane, topic, bytes } => {
-                        let (len, message) = (bytes.len(), Message { link, lane, topic, bytes });
+                    Action::Message { link, lane, topic, bytes, carriage } => {
+                        let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
                         host.spend(Work::Output, 1, len);
                         if self.index == 0 {
                             self.outgoing.push(message);

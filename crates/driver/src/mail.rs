@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_link::{Gate, Session};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, Role, SecretKey};
-use rankcast_wire::{Lane, Time, Topic, disk};
+use rankcast_wire::{Carriage, Lane, Time, Topic, disk};
 
 use crate::{Datagrams, Route, Run};
 
@@ -54,6 +54,8 @@ pub struct Message {
     pub(crate) lane: Lane,
     pub(crate) topic: Topic,
     pub(crate) bytes: Bytes,
+    /// How it is to be sent.
+    pub(crate) carriage: Carriage,
 }
 
 /// All that a worker needs to use a link.

@@ -85,7 +85,7 @@ impl<O: Clone> Worker<O> {
     }
 
     /// Gives a lane a message.
-    pub fn hear(&mut self, Message { link, lane, topic, bytes }: Message, host: &mut dyn Host<O>) {
+    pub fn hear(&mut self, Message { link, lane, topic, bytes, .. }: Message, host: &mut dyn Host<O>) {
         if self.ports.is_up(link) {
             self.input(lane, Input::Message { link, topic, bytes }, host);
         }

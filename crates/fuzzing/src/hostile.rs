@@ -82,7 +82,7 @@ impl Garbler {
     fn garble(&mut self, action: &Action) -> Option<Action> {
         let (sent, lane) = match *action {
             Action::Frames { link, ref frames } => (Input::Frames { link, frames: frames.clone() }, STREAM),
-            Action::Message { link, lane, topic, ref bytes } => {
+            Action::Message { link, lane, topic, ref bytes, .. } => {
                 (Input::Message { link, topic, bytes: bytes.clone() }, lane)
             }
             _ => return None,
@@ -95,7 +95,9 @@ impl Garbler {
             .find_map(|_| forger.rewrite(&sent, *layers.choose(rng)?, &mut |bytes| mutate(bytes, rng)))?
         {
             Input::Frames { link, frames } => Some(Action::Frames { link, frames }),
-            Input::Message { link, topic, bytes } => Some(Action::Message { link, lane, topic, bytes }),
+            Input::Message { link, topic, bytes } => {
+                Some(Action::Message { link, lane, topic, bytes, carriage: Default::default() })
+            }
             _ => None,
         }
     }

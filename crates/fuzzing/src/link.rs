@@ -24,6 +24,18 @@ pub struct End {
 }
 
 impl End {
+    /// Takes sealed soft state that the other end's lanes never sent. No more may come out than it holds, and that only once.
+    pub fn take_soft(&mut self, now: Time, sealed: [Vec<u8>; 2]) {
+        for (datagram, most) in sealed.iter().zip([sealed[0].len(), 0]) {
+            self.link.receive(now, now, datagram);
+            let bytes = std::iter::from_fn(|| self.link.event()).map(|event| match event {
+                Event::Message { bytes, .. } => bytes.len(),
+                other => panic!("soft state brought {other:?}"),
+            });
+            assert!(bytes.sum::<usize>() <= most);
+        }
+    }
+
     /// Reads what has come, offers so many messages, and returns what it sends. Only what the other end
     /// sent may come out.
     pub fn turn(&mut self, now: Time, messages: usize) -> Vec<Vec<u8>> {

@@ -1,8 +1,8 @@
-//! A neighbour that holds its link's key, and says what it likes in its pulses, while it is sent messages
+//! A neighbour that holds its link's key, and says what it likes in its pulses and soft state, while it is sent messages
 //! and frames as fast as the link allows.
 //!
 //! An input is a script. Each turn takes one step of it: the milliseconds that pass, which of the honest
-//! end's datagrams are lost, a length, and a pulse of that many bytes.
+//! end's datagrams are lost, a length, and that many bytes, which are sealed as both.
 
 use std::time::Duration;
 
@@ -24,7 +24,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let script = |(millis, lost, flags)| {
         reports.map(|(wait, missing)| step(millis, lost, flags, wait, missing).repeat(6)).concat()
     };
-    [(1, 0, 0), (1, 0x11, 1), (20, 0x55, 4), (0, 0, 15), (200, 0xfe, 2)].map(script).into()
+    let soft =
+        |serial| [&[1, 0, 20, 128, 0, 0, serial][..], &[0, 2, 0, 0, 1, 7, 7].repeat(2), &[0, 0]].concat();
+    let scripts = [(1, 0, 0), (1, 0x11, 1), (20, 0x55, 4), (0, 0, 15), (200, 0xfe, 2)].map(script);
+    scripts.into_iter().chain([[0, 1, 9, 2].map(soft).concat()]).collect()
 }
 
 /// One round trip. Bit `n % 8` of `lost` drops the honest end's `n`th datagram.
@@ -55,6 +58,9 @@ pub fn run(mut script: &[u8]) {
             // It takes the place of the true pulses, which start with the same slot.
             ends[0].inbound.retain(|datagram| !datagram.starts_with(&forged[..2]));
             ends[0].inbound.push_front(forged);
+        }
+        if let [honest @ End { channel: Some(_), .. }, End { channel: Some(channel), .. }] = &mut ends {
+            honest.take_soft(now, [pulse; 2].map(|body| channel.seal_soft(body)));
         }
         now = now + Duration::from_millis(millis.into());
         exchange(&mut ends, now, lost);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
-use rankcast_wire::{Action, Budget, Counter, Identity, Lane, Outbox, Topic, encode};
+use rankcast_wire::{Action, Budget, Carriage, Counter, Identity, Lane, Outbox, QUICK_BEAT, Topic, encode};
 
 use crate::{
     Post,
@@ -64,6 +64,13 @@ pub(crate) fn send(envelope: &Envelope, mesh: &Mesh, me: NodeId, out: &mut Outbo
         .neighbour(me, link)
         .filter(|far| (far.role == Role::Relay || rest.is_empty()) && !rest.contains(&link))?;
     let lane = if far.role == Role::Monitor { Lane::Mesh } else { Lane::Stream(envelope.stream) };
-    out.actions.push(Action::Message { link, lane, topic: Topic::History, bytes: encode(envelope) });
+    let carriage = if far.role == Role::Receiver { Carriage::OnBeat(QUICK_BEAT) } else { Carriage::Soft };
+    out.actions.push(Action::Message {
+        link,
+        lane,
+        topic: Topic::History,
+        bytes: encode(envelope),
+        carriage,
+    });
     Some(())
 }

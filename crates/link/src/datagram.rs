@@ -1,7 +1,7 @@
 //! Telling the kinds of datagram on a link apart.
 //!
 //! QUIC always sets one of the first byte's top two bits. Every other datagram starts with a
-//! big-endian slot: a stream's id, the mesh or audit lane, a pulse or a knock.
+//! big-endian slot: a stream's id, the mesh or audit lane, a pulse, a knock or soft state.
 
 use rankcast_topology::StreamId;
 use rankcast_wire::Lane;
@@ -19,6 +19,7 @@ const AUDIT: Slot = 257;
 pub(crate) const PULSE: Slot = 258;
 /// Says, with no proof, that its sender has no session.
 pub(crate) const KNOCK: &[u8] = b"\x01\x03rankcast knock";
+pub(crate) const SOFT: Slot = 260;
 
 pub(crate) fn slot_of(lane: Lane) -> Slot {
     match lane {
@@ -58,7 +59,7 @@ pub enum Kind {
 
 fn kind(datagram: &[u8]) -> Kind {
     // Only the handshake has long headers, which set the top bit (RFC 9000, section 17.2).
-    if datagram.first().is_some_and(|first| first & 0xc0 == 0x40) {
+    if datagram.first().is_some_and(|first| first & 0xc0 == 0x40) || slot_in(datagram) == Some(SOFT) {
         return Kind::Messages;
     }
     slot_in(datagram).and_then(lane_of).map_or(Kind::Session, Kind::Frames)

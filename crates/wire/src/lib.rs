@@ -2,6 +2,7 @@
 //! operations, client requests, operator events and counters.
 
 pub mod api;
+mod beat;
 mod budget;
 pub mod charter;
 mod clock;
@@ -19,6 +20,7 @@ pub mod receipt;
 mod slips;
 mod time;
 
+pub use beat::{BEAT, Phase, QUICK_BEAT};
 pub use budget::Budget;
 pub use clock::{Age, DRIFT, StreamClock, Tie, Ties};
 pub use counter::{Counter, Counters};
@@ -32,7 +34,9 @@ pub use flight::{
 };
 pub use identity::Identity;
 pub use lineage::{History, Lineage, conflict, saved_history};
-pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair};
+pub use message::{
+    Carriage, Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair,
+};
 pub use outbox::{Action, Outbox};
 pub use rankcast_topology::{MAX_BATCH_BYTES, SEAL_BYTES};
 pub use slips::Slips;

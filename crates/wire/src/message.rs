@@ -5,6 +5,8 @@
 //! and [`Topic`], but are dropped while a link is down or its queue is full, so whoever needs an
 //! answer asks again.
 
+use std::time::Duration;
+
 pub use rankcast_topology::encode;
 use rankcast_topology::{StreamId, take_decoded};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -53,6 +55,18 @@ pub enum Topic {
     Repair,
     /// What monitors ask about past batches.
     History,
+}
+
+/// How a link carries a message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Carriage {
+    /// At once, in order, and again if it is lost.
+    #[default]
+    Reliable,
+    /// At once, as *soft state*, which its sender repeats before long. That may be lost, or overtake other messages.
+    Soft,
+    /// As soft state, with the next that crosses the link, or else on the link's next beat of this period.
+    OnBeat(Duration),
 }
 
 /// What one end has seen of a link's inbound direction. Counts are totals since the node started.

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh};
 use serde::Serialize;
 
-use crate::{Counter, Counters, Entropy, Event, Lane, Time, Topic, api::Reply, disk, encode};
+use crate::{
+    Carriage, Counter, Counters, Entropy, Event, Lane, Phase, Time, Topic, api::Reply, disk, encode,
+};
 
 /// Something that the runtime or the simulator does for a state machine.
 #[derive(Debug)]
@@ -26,6 +28,8 @@ pub enum Action {
         topic: Topic,
         /// The message.
         bytes: Bytes,
+        /// How it travels.
+        carriage: Carriage,
     },
     /// Works on the node's folder.
     Disk(disk::Request),
@@ -86,7 +90,17 @@ impl Outbox {
 
     /// Sends an encoded message to the same lane of a neighbour.
     pub fn send_bytes(&mut self, link: LinkId, topic: Topic, bytes: Bytes) {
-        self.actions.push(Action::Message { link, lane: self.lane, topic, bytes });
+        self.send_by(Carriage::Reliable, link, topic, bytes);
+    }
+
+    /// The same, by any carriage.
+    pub fn send_by(&mut self, carriage: Carriage, link: LinkId, topic: Topic, bytes: Bytes) {
+        self.actions.push(Action::Message { link, lane: self.lane, topic, bytes, carriage });
+    }
+
+    /// The phase of the mesh's beats.
+    pub fn phase(&self) -> Phase {
+        Phase::common(self.now, self.wall)
     }
 
     /// Starts a disk operation.

@@ -2,7 +2,6 @@
 
 use std::{ops::Add, time::Duration};
 
-use rankcast_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// Microseconds on one process's monotonic clock. It keeps counting through a pause.
@@ -16,13 +15,6 @@ impl Time {
     /// The time since `earlier`, or zero if that is later.
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
-
-    /// The first of a node's beats after this time. Whatever can wait for a beat shares one wake-up with the
-    /// rest, and with the beats of every period that divides this one.
-    pub fn next_beat(self, period: Duration, node: NodeId) -> Time {
-        let period = period.as_micros() as u64;
-        Time(self.0 + period - (self.0 + u64::from(node.0) * 7_919) % period)
     }
 }
 

@@ -13,15 +13,15 @@ use known::{Known, may_linger};
 use rankcast_link::{Event, Kind, Link};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh};
-use rankcast_wire::{Counter, Identity, Lane, LinkHealth, Time, Topic};
+use rankcast_wire::{BEAT, Carriage, Counter, Identity, Lane, LinkHealth, Phase, Time, Topic};
 
 use crate::{
     Class, Datagrams, Host, LinkMail, Mail, Message, Report, Route, Run, Work, backlog::ROUND_WORK, mail::Up,
     worker::Worker,
 };
 
-/// How often the links' health is reported.
-const BEAT: Duration = Duration::from_millis(250);
+/// The links' health is reported on every beat, and this often while the worker is awake anyway.
+const REPORT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Links<O> {
     known: Known,
@@ -32,6 +32,7 @@ pub(crate) struct Links<O> {
     dismissals: dismissals::Dismissals,
     buffer: Vec<u8>,
     beat_at: Time,
+    report_at: Time,
     /// When to try again for a link whose port could not be bound.
     retry_at: Time,
 }
@@ -50,9 +51,9 @@ struct Slot<O> {
 
 impl<O: Clone> Links<O> {
     pub fn new(identity: &Identity, known: &[u8]) -> Self {
-        let (slots, routes, callers, dismissals, buffer, beat_at) = Default::default();
+        let (slots, routes, callers, dismissals, buffer, beat_at, report_at) = Default::default();
         let known = Known::new(identity.node, &identity.mesh, known);
-        Self { known, slots, routes, callers, dismissals, buffer, beat_at, retry_at: Time::NEVER }
+        Self { known, slots, routes, callers, dismissals, buffer, beat_at, report_at, retry_at: Time::NEVER }
     }
 
     pub fn deadline(&self) -> Time {
@@ -140,14 +141,19 @@ impl<O: Clone> Links<O> {
         local.outgoing.drain(..).for_each(|message| self.send(message, host));
     }
 
-    fn send(&mut self, Message { link, lane, topic, bytes }: Message, host: &mut dyn Host<O>) {
+    fn send(&mut self, Message { link, lane, topic, bytes, carriage }: Message, host: &mut dyn Host<O>) {
         let open = self.slots.get_mut(&link).filter(|slot| match slot.lingers {
             true => may_linger(lane, topic, &bytes),
             false => slot.link.is_up(),
         });
         let sent = open.is_some_and(|slot| {
-            slot.due = host.now();
-            slot.link.send(slot.due, lane, topic, bytes)
+            let now = host.now();
+            let due = match carriage {
+                Carriage::Reliable => slot.link.send(now, lane, topic, bytes).then_some(now),
+                Carriage::Soft => slot.link.send_soft(now, None, lane, topic, bytes),
+                Carriage::OnBeat(period) => slot.link.send_soft(now, Some(period), lane, topic, bytes),
+            };
+            due.inspect(|&due| slot.due = slot.due.min(due)).is_some()
         });
         host.count(Counter::MessagesDropped, (!sent).into());
     }
@@ -166,14 +172,17 @@ impl<O: Clone> Links<O> {
         if self.rewire_at() <= now {
             self.rewire(local, host);
         }
-        if self.beat_at <= now {
+        if self.report_at <= now {
             self.beat(now, local, host);
         }
     }
 
     fn beat(&mut self, now: Time, local: &mut Worker<O>, host: &mut dyn Host<O>) {
-        self.beat_at = now.next_beat(BEAT, local.identity.node);
+        let phase = Phase::common(host.now(), host.wall());
+        [self.beat_at, self.report_at] = [BEAT, REPORT].map(|period| now.next_beat(period, phase));
         for (&id, slot) in &mut self.slots {
+            let terms = slot.link.terms();
+            slot.link.set_phase(if terms.to_receiver { phase.downward(terms.node) } else { phase });
             slot.link.set_lag(local.lag);
             host.count(Counter::FramesShed, slot.link.gate().take_shed());
             host.count(Counter::MessagesDropped, slot.link.take_skipped());
@@ -216,7 +225,10 @@ impl<O: Clone> Links<O> {
                 Event::Down if slot.lingers => {}
                 _ if is_former(link) => {}
                 Event::Message { lane, topic, bytes } => {
-                    let (len, mail) = (bytes.len(), Mail::Message(Message { link, lane, topic, bytes }));
+                    let (len, mail) = (
+                        bytes.len(),
+                        Mail::Message(Message { link, lane, topic, bytes, carriage: Default::default() }),
+                    );
                     let passed = offer(lane, mail, Class::Messages, len, local, host);
                     host.count(Counter::MessagesDropped, (!passed).into());
                 }

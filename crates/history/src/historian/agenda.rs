@@ -7,7 +7,7 @@ use std::{
 
 use rangemap::RangeSet;
 use rankcast_topology::{Mesh, NodeId, StreamId};
-use rankcast_wire::{Seq, Time, earliest};
+use rankcast_wire::{BEAT, Phase, Seq, Time, earliest};
 
 use super::{
     asker::{Ended, Job, Task},
@@ -24,7 +24,7 @@ const PERIOD: Duration = Duration::from_millis(200);
 const SLOWINGS: u32 = 6;
 /// Receivers are asked in rounds, this far apart. A round's questions and answers share datagrams and wake-ups at every
 /// hop. One by one, they would wake a relay more often than its flights do.
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+const BETWEEN_ROUNDS: Duration = BEAT;
 /// So many questions a round cover the whole grid in 2 s for each stream.
 const IN_A_ROUND: usize = 250;
 
@@ -50,6 +50,7 @@ pub(super) struct Agenda {
     /// What this round has yet to ask, and when the next may begin.
     round: Vec<(Time, Job)>,
     next_round: Time,
+    pub phase: Phase,
 }
 
 impl Agenda {
@@ -59,7 +60,13 @@ impl Agenda {
             Stream { head, holes, cursors, ..Stream::default() }
         };
         let streams = bookmarks.into_iter().map(|(id, bookmark)| (id, stream(bookmark))).collect();
-        Self { streams, due: Default::default(), round: Vec::new(), next_round: Time(0) }
+        Self {
+            streams,
+            due: Default::default(),
+            round: Vec::new(),
+            next_round: Time(0),
+            phase: Phase::default(),
+        }
     }
 
     pub fn bookmarks(&self) -> Bookmarks {
@@ -113,7 +120,7 @@ impl Agenda {
         self.round.sort_by_cached_key(|&(_, (_, task))| (since[&task], task));
         self.round.truncate(IN_A_ROUND);
         self.round.iter().for_each(|question| _ = self.due[1].remove(question));
-        self.next_round = now + BETWEEN_ROUNDS;
+        self.next_round = (now + BETWEEN_ROUNDS).nearest_beat(self.phase);
     }
 
     /// The next question that is due, and whom to ask.
@@ -229,6 +236,7 @@ mod tests {
         let bookmark = || Bookmark { head: 2, holes: Vec::new(), marked: 0, cursors: BTreeMap::new() };
         let mut agenda = Agenda::new(mesh.streams.keys().map(|&id| (id, bookmark())).collect());
         agenda.set_mesh(&mesh, Time(0));
+        agenda.phase = Phase::common(Time(100_000), 500_000);
         let asked = [100, 599, 600].map(|ms| {
             let all = std::iter::from_fn(|| agenda.next(&mesh, Time(ms * 1_000)));
             let nodes = Vec::from_iter(all.filter(|it| matches!(it.0.1, Task::Marks(_))).map(|it| it.1));

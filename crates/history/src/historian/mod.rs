@@ -137,6 +137,7 @@ impl Historian {
             State::Closed(_) | State::Opening(_) => {}
             State::Open(open) => {
                 let Open { agenda, asker, store } = &mut **open;
+                agenda.phase = out.phase();
                 while let Some(ended) = asker.time_out(now) {
                     agenda.ended(&ended, &me.mesh, now);
                 }

@@ -9,7 +9,7 @@ const SPAN: u64 = 4096;
 /// A gap counts as loss once it has stood this long, so that reordering does not.
 const SETTLE: Duration = Duration::from_millis(100);
 
-pub(super) struct Window {
+pub(crate) struct Window {
     /// A ring of one bit for each of the `SPAN` numbers below `end`.
     seen: [u64; SPAN as usize / 64],
     /// One past the highest number that has opened.
@@ -22,18 +22,18 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { seen: [0; _], end: 0, judged: 0, due: (Time(0), 0), in_run: false }
     }
 
     /// The number nearest to the newest that ends in these bits.
-    pub(super) fn expand(&self, low: u32) -> u64 {
+    pub(crate) fn expand(&self, low: u32) -> u64 {
         let ahead = low.wrapping_sub(self.end as u32) as i32;
         self.end.checked_add_signed(ahead.into()).unwrap_or(low.into())
     }
 
     /// Records a number that has been authenticated. Returns whether it is new.
-    pub(super) fn admit(&mut self, number: u64, health: &mut LinkHealth) -> bool {
+    pub(crate) fn admit(&mut self, number: u64, health: &mut LinkHealth) -> bool {
         if number >= self.end {
             self.advance(number + 1, health);
         } else if self.end - number > SPAN || self.has(number) {

@@ -14,6 +14,7 @@ mod repeats;
 mod reports;
 mod share;
 mod slow;
+mod soft;
 mod sorter;
 mod standing;
 mod tls;
@@ -27,6 +28,7 @@ use rankcast_wire::Topic;
 pub(crate) use repeats::Repeats;
 pub(crate) use reports::Reports;
 pub(crate) use slow::Spacing;
+pub(crate) use soft::Soft;
 pub use tls::Keyring;
 
 /// Each topic's place here is its number on the wire.

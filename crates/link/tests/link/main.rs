@@ -10,3 +10,4 @@ mod messages;
 mod pacing;
 mod pair;
 mod security;
+mod soft;

@@ -67,6 +67,10 @@ impl Host<Arc<Outlet>> for Thread {
         clock::now()
     }
 
+    fn wall(&self) -> u64 {
+        clock::wall()
+    }
+
     fn count(&mut self, counter: Counter, by: u64) {
         self.shared.count(counter, by);
     }

@@ -202,7 +202,16 @@ impl Puppet {
     pub fn reaches(&self, other: &Puppet, lane: Lane, link: LinkId) {
         other.seen(lane, |seen| seen.messages.clear());
         eventually("a message", || {
-            self.act(lane, [Action::Message { link, lane, topic: Topic::Head, bytes: "hello".into() }]);
+            self.act(
+                lane,
+                [Action::Message {
+                    link,
+                    lane,
+                    topic: Topic::Head,
+                    bytes: "hello".into(),
+                    carriage: Default::default(),
+                }],
+            );
             other.seen(lane, |seen| seen.messages.contains(&(Topic::Head, "hello".into())))
         });
     }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time, Topic};
+use rankcast_wire::{Carriage, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time, Topic, encode};
 pub(crate) use ranks::Ranks;
 pub(crate) use stretch::Stretch;
 pub(crate) use want::Owner;
@@ -120,11 +120,11 @@ impl Key for Nonce {
     }
 
     fn ask(link: LinkId, ask: Ask<Self>, _: bool, out: &mut Outbox) {
-        out.send(link, Topic::Head, &HeadMessage::Ask(ask));
+        out.send_by(Carriage::Soft, link, Topic::Head, encode(&HeadMessage::Ask(ask)));
     }
 
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
-        out.send(link, Topic::Head, &HeadMessage::Lack(keys));
+        out.send_by(Carriage::Soft, link, Topic::Head, encode(&HeadMessage::Lack(keys)));
     }
 }
 

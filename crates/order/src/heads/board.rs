@@ -1,28 +1,17 @@
 //! The flood of heartbeats. A node keeps each signer's latest, and passes on only what is later still,
 //! so neither rings nor replays make traffic.
-//!
-//! Most copies go to receivers, and each wakes both ends. So a relay lets those wait for a beat of its own where
-//! they can, and then all streams' go together.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
-use rankcast_wire::{Outbox, Seq, Time, Topic, encode, era_of};
+use rankcast_wire::{BEAT, Carriage, Outbox, QUICK_BEAT, Seq, Time, Topic, encode, era_of};
 
 use super::{HEARTBEAT, overtaken::Overtaken};
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 
-/// The beat that a heartbeat waits for if it only says that its signer is still there.
-const IDLE_BEAT: Duration = Duration::from_millis(500);
-/// The beat that news waits for in a stream of under `SPARSE_RATE` batches a second. Other streams' goes at once.
-const SPARSE_BEAT: Duration = Duration::from_millis(50);
+/// In a stream of fewer batches a second, heartbeats would wake receivers about as often as flights do.
 const SPARSE_RATE: u64 = 20;
-/// A signer that runs has beaten again by then, even if its heartbeat waited for [`IDLE_BEAT`].
+/// A signer that runs has beaten again by then, even if its heartbeat waited for a [`BEAT`].
 const OVERDUE: Duration = HEARTBEAT.saturating_mul(2);
 /// The rate that was seen fades by one part in this many at each look.
 const SURGE_LOOKS: u64 = 16;
@@ -40,10 +29,6 @@ pub(super) struct Board {
     /// thief's would displace all others.
     revoked: Option<Verified<Head>>,
     overtaken: Overtaken,
-    /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
-    waiting: BTreeMap<NodeId, Time>,
-    /// Those of them whose heartbeat also crosses metered links.
-    worth_paying: BTreeSet<NodeId>,
     forgeries: Forgeries,
     /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
     look: Option<(Time, Range<Seq>)>,
@@ -133,11 +118,8 @@ impl Board {
         self.look(routes, out.now);
         if passes_on(routes) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
-            send(&head, onward.map(|(link, _)| link), routes, out);
-            self.worth_paying.extend(is_worth_paying(&head, before.as_deref()).then_some(head.signer));
-            let due = receivers_turn(&head, before.as_deref(), routes, out.now);
-            self.waiting.entry(head.signer).and_modify(|at| *at = due.min(*at)).or_insert(due);
-            self.flush(routes, out);
+            flood(&head, Carriage::Soft, onward.map(|(link, _)| link), routes, out);
+            tell_receivers(&head, before.as_deref(), routes, out);
         }
         Some(head)
     }
@@ -183,24 +165,6 @@ impl Board {
         }
     }
 
-    /// Sends receivers the heartbeats whose turn has come.
-    pub fn flush(&mut self, routes: &Routes, out: &mut Outbox) {
-        let now = out.now;
-        for (signer, _) in self.waiting.extract_if(.., |_, due| *due <= now) {
-            let is_for_all = self.worth_paying.remove(&signer);
-            let receivers = routes.peers().filter(|&(link, peer)| {
-                peer.role == Role::Receiver && (is_for_all || !routes.mesh.is_metered(link))
-            });
-            if let Some(head) = self.latest.get(&signer) {
-                send(head, receivers.map(|(link, _)| link), routes, out);
-            }
-        }
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.waiting.values().min().copied()
-    }
-
     /// The serial of this node's next heartbeat. The wall clock nearly always carries it over a restart.
     /// If that has stepped back, neighbours hand the node its own last heartbeat, and it goes on from there.
     pub fn next_serial(&self, node: NodeId, wall: u64) -> u64 {
@@ -237,7 +201,7 @@ impl Board {
 
     /// Floods this node's own heartbeat.
     pub fn post(&mut self, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
-        send(&head, routes.peers().map(|(link, _)| link), routes, out);
+        flood(&head, Carriage::Soft, routes.peers().map(|(link, _)| link), routes, out);
         self.came.remove(&head.signer);
         self.latest.insert(head.signer, head);
     }
@@ -286,30 +250,35 @@ fn pass_on(head: &Verified<Head>, from: LinkId, routes: &Routes, out: &mut Outbo
     send(head, onward.filter(|_| passes_on(routes)).map(|(link, _)| link), routes, out);
 }
 
-fn says_the_same(head: &Head, before: &Head) -> bool {
+/// Most copies go to receivers, and each wakes both ends. So they wait for a beat where they can, with all streams'.
+fn tell_receivers(head: &Verified<Head>, before: Option<&Head>, routes: &Routes, out: &mut Outbox) {
     let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
-    before.extent == head.extent && epoch(before) == epoch(head)
-}
-
-/// Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
-fn is_worth_paying(head: &Head, before: Option<&Head>) -> bool {
+    let same = before.filter(|before| before.extent == head.extent && epoch(before) == epoch(head));
+    let carriage = match same {
+        Some(_) => Carriage::OnBeat(BEAT),
+        None if routes.rate() < SPARSE_RATE => Carriage::OnBeat(QUICK_BEAT),
+        None => Carriage::Soft,
+    };
+    // Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
     let period = |head: &Head| head.serial / METERED_PERIOD.as_micros() as u64;
-    before.is_none_or(|before| !says_the_same(head, before) || period(head) != period(before))
+    let is_for_all = same.is_none_or(|before| period(head) != period(before));
+    let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver).map(|(link, _)| link);
+    flood(head, carriage, receivers.filter(|&link| is_for_all || !routes.mesh.is_metered(link)), routes, out);
 }
 
-/// When to send receivers a heartbeat that follows `before`.
-fn receivers_turn(head: &Head, before: Option<&Head>, routes: &Routes, now: Time) -> Time {
-    if before.is_some_and(|before| says_the_same(head, before)) {
-        now.next_beat(IDLE_BEAT, routes.node)
-    } else if routes.rate() < SPARSE_RATE {
-        now.next_beat(SPARSE_BEAT, routes.node)
-    } else {
-        now
-    }
-}
-
+/// Sends a heartbeat that no later one makes up for.
 fn send(head: &Verified<Head>, links: impl IntoIterator<Item = LinkId>, routes: &Routes, out: &mut Outbox) {
+    flood(head, Carriage::Reliable, links.into_iter(), routes, out);
+}
+
+fn flood(
+    head: &Verified<Head>,
+    by: Carriage,
+    to: impl Iterator<Item = LinkId>,
+    routes: &Routes,
+    out: &mut Outbox,
+) {
     let distance_us = u32::try_from(routes.distance().as_micros()).unwrap_or(u32::MAX);
     let bytes = encode(&HeadMessage::Beat { head: head.signed().clone(), distance_us });
-    links.into_iter().for_each(|link| out.send_bytes(link, Topic::Head, bytes.clone()));
+    to.for_each(|link| out.send_by(by, link, Topic::Head, bytes.clone()));
 }

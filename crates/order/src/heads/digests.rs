@@ -19,10 +19,15 @@ const HEIGHT: u8 = 16;
 /// A message is full once it has this many lists. With one more branch and a head, that is under 48 KB.
 const LISTS: usize = 64;
 
-/// A nonce's first byte counts the digests below it. Receivers' have none.
-pub(crate) fn as_leaf(mut random: Nonce) -> Nonce {
-    random[0] = 0;
+/// A nonce's first byte counts the digests below it. Receivers' have none, and say in the second whether they are routine.
+pub(crate) fn as_leaf(mut random: Nonce, is_routine: bool) -> Nonce {
+    [random[0], random[1]] = [0, is_routine.into()];
     random
+}
+
+/// Whether a nonce only renews a tie. Its answer may then wait for a beat, which makes the tie no looser.
+pub(super) fn is_routine(nonce: &Nonce) -> bool {
+    nonce.starts_with(&[0, 1])
 }
 
 /// Whether there is room for another digest above a nonce.

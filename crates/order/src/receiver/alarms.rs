@@ -8,8 +8,6 @@ use crate::routes::Routes;
 
 /// How often the receiver is looked at. Trouble must last from one look to the next.
 const PERIOD: Duration = Duration::from_secs(2);
-/// Looks fall on the beat of an idle link, when the node is awake anyway.
-const BEAT: Duration = Duration::from_millis(500);
 
 /// The time that the rest of the mesh gets to start.
 const STARTUP: Duration = Duration::from_secs(6);
@@ -40,7 +38,7 @@ impl Alarms {
     }
 
     pub fn look(&mut self, look: Look, routes: &Routes, out: &mut Outbox) {
-        self.next_look = (out.now + (PERIOD - BEAT / 2)).next_beat(BEAT, routes.node);
+        self.next_look = (out.now + PERIOD).nearest_beat(out.phase());
         // The first look is at a receiver that has only just started.
         let Some(last) = self.last.replace(look) else {
             (self.last, self.next_look) = (Some(Look::default()), out.now + STARTUP);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Entropy, Time};
+use rankcast_wire::{BEAT, Entropy, Time};
 
 use crate::{
     Head, Nonce,
@@ -40,6 +40,8 @@ pub(super) struct Nonces {
     open: Vec<Drawn>,
     drawn: u64,
     next_tie: Time,
+    /// Whether that only renews a tie, whose own answer was prompt.
+    is_routine: bool,
     sought_until: Time,
     /// The source's wall clock at its latest heartbeat.
     sources_wall: Option<u64>,
@@ -60,6 +62,7 @@ impl Nonces {
             open,
             drawn,
             next_tie,
+            is_routine: false,
             sought_until,
             sources_wall,
             took,
@@ -79,9 +82,11 @@ impl Nonces {
         self.open.iter().any(|drawn| drawn.number >= number && now < drawn.at + ASK_LIFE)
     }
 
-    /// A new nonce, unless too many are open.
-    pub fn draw(&mut self, entropy: &mut Entropy, now: Time, wall: u64) -> Option<Nonce> {
-        self.next_tie = now + RENEWAL;
+    /// A new nonce, unless too many are open. One that a subscription `awaits` is never routine.
+    pub fn draw(&mut self, awaits: bool, entropy: &mut Entropy, now: Time, wall: u64) -> Option<Nonce> {
+        let is_routine = std::mem::take(&mut self.is_routine) && !awaits;
+        // It is soft state. If it is lost, one more is in time for the last tie. A slow mesh gets no such second one.
+        self.next_tie = now + if is_routine { BEAT } else { RENEWAL };
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
             return None;
@@ -94,7 +99,7 @@ impl Nonces {
             .fill(&mut nonce);
         let since_beat = self.sources_wall.and_then(|beat| wall.checked_sub(beat)).map(Duration::from_micros);
         let wall = since_beat.filter(|&since| since < SOUGHT_FOR).and(Some(wall));
-        let nonce = as_leaf(nonce);
+        let nonce = as_leaf(nonce, is_routine);
         self.open.push(Drawn { nonce, number: self.drawn, at: now, wall });
         self.drawn += 1;
         Some(nonce)
@@ -106,13 +111,17 @@ impl Nonces {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
         let took = now.since(drawn.at);
         let usual = self.took.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
-        if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
+        if drawn.number + 1 == self.drawn {
             // To the start of a second, about a second later.
-            let wait = match drawn.wall {
-                Some(wall) => to_next_second(wall, MAX_SHIFT + Duration::from_micros(1)),
-                None => to_next_second(reading.time.0, RENEWAL / 4).max(RENEWAL - 2 * MAX_SHIFT),
+            let wait = match (head.clock, drawn.wall) {
+                (None, _) => RENEWAL,
+                (_, Some(wall)) => to_next_second(wall, MAX_SHIFT + Duration::from_micros(1)),
+                (Some(reading), None) => {
+                    to_next_second(reading.time.0, RENEWAL / 4).max(RENEWAL - 2 * MAX_SHIFT)
+                }
             };
             self.next_tie = drawn.at + wait.min(RENEWAL + MAX_SHIFT);
+            self.is_routine = usual.is_none() && took < BEAT / 2 && self.rest.is_zero();
         }
         self.took = Some(took);
         self.rests_until = if usual.is_some() { now } else { drawn.at + self.rest };
@@ -129,7 +138,7 @@ impl Nonces {
     pub fn heard(&mut self, urgent: bool, now: Time) {
         self.sought_until = now + SOUGHT_FOR + self.rest;
         if urgent {
-            (self.next_tie, self.rests_until) = (now, now);
+            (self.next_tie, self.rests_until, self.is_routine) = (now, now, false);
         }
     }
 

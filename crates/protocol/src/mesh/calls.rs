@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified};
-use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
+use rankcast_wire::{Budget, Carriage, Identity, Outbox, QUICK_BEAT, Time, Topic, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -87,7 +87,7 @@ impl Calls {
         self.renewed = out.now;
         self.made.truncate(REMEMBERED - 1);
         self.made.push_front((number, out.now));
-        self.due = out.now + CALL_EVERY * period(&me.mesh);
+        self.due = (out.now + CALL_EVERY * period(&me.mesh)).nearest_beat(out.phase());
     }
 
     /// Takes a neighbour's copy of a call.
@@ -221,6 +221,7 @@ fn flood(
     for far in
         onward.filter(|far| is_for_all || !me.mesh.is_metered(far.link) || call.unheard.contains(&far.node))
     {
-        out.send_bytes(far.link, Topic::Gossip, message.clone());
+        let carriage = if far.role == Role::Receiver { Carriage::OnBeat(QUICK_BEAT) } else { Carriage::Soft };
+        out.send_by(carriage, far.link, Topic::Gossip, message.clone());
     }
 }

@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
 use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded};
-use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
+use rankcast_wire::{Budget, Carriage, Counter, Event, Outbox, QUICK_BEAT, Topic, decode, encode};
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -54,12 +54,18 @@ impl MeshLane {
 
     /// Says hello to every neighbour, and asks for any link reports that have been lost on the way.
     pub(super) fn greet_all(&self, is_news: bool, out: &mut Outbox) {
-        let hello = self.greeting();
+        let (hello, carriage) =
+            (self.greeting(), if is_news { Carriage::Reliable } else { Carriage::OnBeat(QUICK_BEAT) });
         let is_for_all =
             is_news || (out.now.0 / super::HELLO_PERIOD.as_micros() as u64).is_multiple_of(METERED_HELLOS);
         let neighbours = self.me.mesh.neighbours(self.me.node).iter();
         for far in neighbours.filter(|far| is_for_all || !self.me.mesh.is_metered(far.link)) {
-            out.send(far.link, Topic::Gossip, &(&hello, self.board.digest(&self.me, far.link)));
+            out.send_by(
+                carriage,
+                far.link,
+                Topic::Gossip,
+                encode(&(&hello, self.board.digest(&self.me, far.link))),
+            );
         }
     }
 
@@ -272,7 +278,7 @@ impl MeshLane {
         {
             let copy = encode(&(Message::Progress { monitor, progress }, rest));
             if self.forwarder.take_room(&self.me, *link, copy.len(), out.now) {
-                out.send_bytes(*link, Topic::Gossip, copy);
+                out.send_by(Carriage::Soft, *link, Topic::Gossip, copy);
             }
         }
     }
@@ -315,7 +321,12 @@ impl MeshLane {
     fn pass_on(&mut self, monitor: NodeId, turn: u64, progress: Signed<Progress>, out: &mut Outbox) {
         let up = self.links_up();
         if let Some(link) = self.routes().next(monitor, turn, |link| up.contains(&link)) {
-            out.send(link, Topic::Gossip, &Message::Progress { monitor, progress });
+            out.send_by(
+                Carriage::Soft,
+                link,
+                Topic::Gossip,
+                encode(&Message::Progress { monitor, progress }),
+            );
         }
     }
 

@@ -6,7 +6,9 @@ use rankcast_evidence::Sighting;
 use rankcast_topology::{
     DeploymentId, Format, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Tail, Verified,
 };
-use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Time, charter::LogStatus, decode, encode};
+use rankcast_wire::{
+    BEAT, Counter, Counters, Event, Identity, Outbox, Time, charter::LogStatus, decode, encode,
+};
 pub use rankcast_wire::{Standing, State};
 use serde::{Deserialize, Serialize};
 
@@ -238,12 +240,13 @@ impl Teller {
         let has_news = self.told < FIRST_WORDS
             || !self.sightings.is_empty()
             || self.events.iter().any(|event| event.repeats > 0);
-        self.due = out.now + if has_news { PERIOD } else { period_of(&me.mesh, me.node) };
-        // Nodes that started together must not go on speaking together.
+        let mut wait = if has_news { PERIOD } else { period_of(&me.mesh, me.node) };
+        // Nodes that started together must not all go on speaking together. Those beside one relay should.
         if self.told == FIRST_WORDS {
-            self.due =
-                self.due.min(out.now + PERIOD + (period(&me.mesh) - PERIOD) * (me.node.0 % 1000) / 1000);
+            let beside = me.mesh.neighbours(me.node).first().map_or(0, |far| far.node.0);
+            wait = wait.min(BEAT * (1 + beside % period(&me.mesh).div_duration_f32(BEAT) as u32));
         }
+        self.due = (out.now + wait).nearest_beat(out.phase());
         self.told += 1;
         // A count alone would go back with a restored memory snapshot, and monitors would ignore the node.
         self.number.1 = (self.number.1 + 1).max(out.wall.saturating_sub(self.number.0) / 1000);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rankcast_carry::Tallies;
-use rankcast_topology::{NodeId, StreamId};
-use rankcast_wire::{Lane, Time, charter::LogStatus};
+use rankcast_topology::StreamId;
+use rankcast_wire::{BEAT, Lane, Phase, Time, charter::LogStatus};
 
 use crate::{
     Note, Output,
@@ -13,11 +13,9 @@ use crate::{
 };
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// A lane that no input wakes in time waits for the node's upkeep, which has this beat.
-const BEAT: Duration = Duration::from_millis(250);
 
 pub struct Bulletin {
-    node: NodeId,
+    phase: Phase,
     stream: StreamId,
     due: Time,
     /// An input came too soon after the last bulletin to be in it.
@@ -34,9 +32,9 @@ pub struct Bulletin {
 }
 
 impl Bulletin {
-    pub fn new(node: NodeId, stream: StreamId) -> Self {
+    pub fn new(stream: StreamId) -> Self {
         Self {
-            node,
+            phase: Phase::default(),
             stream,
             due: Time(0),
             owed: false,
@@ -55,7 +53,7 @@ impl Bulletin {
         tallies: Option<&Tallies>,
         out: &mut Output,
     ) {
-        self.owed = out.io.now < self.due;
+        (self.owed, self.phase) = (out.io.now < self.due, out.io.phase());
         if self.owed {
             return;
         }
@@ -101,6 +99,6 @@ impl Bulletin {
             if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) };
         // A stream that was not live may be by now, and the node's next account should not say otherwise.
         let is_urgent = self.owed && self.standing.is_some_and(|(told, _)| told.state != State::Live);
-        due.map(|due| if is_urgent { due } else { due.next_beat(BEAT, self.node) })
+        due.map(|due| if is_urgent { due } else { due.next_beat(BEAT, self.phase) })
     }
 }

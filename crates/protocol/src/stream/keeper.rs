@@ -26,7 +26,7 @@ impl Keeper {
             log: rankcast_log::Keeper::new(me, stream),
             backfill: Default::default(),
             order: rankcast_order::Keeper::new(me, stream),
-            bulletin: Bulletin::new(me.node, stream),
+            bulletin: Bulletin::new(stream),
         }
     }
 

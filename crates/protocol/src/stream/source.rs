@@ -50,7 +50,7 @@ impl Source {
             draft: None,
             plans_signed: 0,
             changeover: Changeover::default(),
-            bulletin: Bulletin::new(me.node, stream),
+            bulletin: Bulletin::new(stream),
         }
     }
 

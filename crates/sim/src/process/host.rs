@@ -67,6 +67,10 @@ impl Host<Outlet> for Simulated<'_> {
         self.machine.processor.spend(cost, count, bytes);
     }
 
+    fn wall(&self) -> u64 {
+        crate::WALL_START + self.machine.processor.at().0
+    }
+
     fn count(&mut self, counter: Counter, by: u64) {
         self.machine.counted.add(counter, by);
     }

@@ -252,7 +252,8 @@ fn a_flood_of_one_kind_of_event_hides_no_other() {
         Box::new(Tapped(machine(me, lane), Box::new(tap)))
     };
     let mut rig = Rig::with(&two_paths(), Box::new(factory));
-    rig.wait(8000);
+    // An idle node's 35th beat comes 17 s after its start.
+    rig.wait(16_500);
     assert!(reported(&rig, "x").any(|event| *event == alarm()));
 }
 

@@ -97,7 +97,8 @@ fn parting(
             };
             let first = |seq| sent.insert((link, seq)) || always;
             if let Some(bytes) = bytes.and_then(|bytes| in_parts(&bytes, &name, part, first)) {
-                *action = Action::Message { link, lane, topic: Topic::Repair, bytes };
+                *action =
+                    Action::Message { link, lane, topic: Topic::Repair, bytes, carriage: Default::default() };
             }
         }
     })

@@ -173,7 +173,13 @@ fn replaying(kind: LieKind) -> Rig {
                     }
                 }
                 &Input::Link { link, up: true } => {
-                    let send = |bytes| Action::Message { link, lane, topic: Topic::Gossip, bytes };
+                    let send = |bytes| Action::Message {
+                        link,
+                        lane,
+                        topic: Topic::Gossip,
+                        bytes,
+                        carriage: Default::default(),
+                    };
                     out.io.actions.extend(heard.iter().cloned().map(send));
                 }
                 _ => {}
