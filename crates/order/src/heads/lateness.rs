@@ -11,6 +11,8 @@ use crate::Reading;
 
 /// Five times the delay that the mesh aims for, so that no ordinary hiccup comes near it.
 const OVERLOAD: Duration = Duration::from_millis(250);
+/// A queue of fewer batches is far from overflowing, and to fetch them by repair would only cost more.
+const LEAST_QUEUE: f64 = 16.0;
 /// A delay that lasts comes to count as the way's own, by this part of the time that passes.
 const FORGIVEN: i64 = 20;
 
@@ -32,7 +34,8 @@ impl Lateness {
     pub fn heard(&mut self, reading: Reading, next: Seq, distance: Duration, now: Time) {
         let offset = now.0.wrapping_sub(reading.time.0).cast_signed();
         // Relays hold back one that has no news, and a lost packet costs up to a round trip.
-        let news = std::mem::replace(&mut self.announced, next) < next;
+        let batches = next.saturating_sub(std::mem::replace(&mut self.announced, next));
+        let (news, since) = (batches > 0, self.news.map_or(Time(0), |(before, ..)| before.time));
         let step = if news { self.step(reading, offset) } else { 0 };
         let usual =
             self.usual.filter(|&(known, ..)| known == reading.epoch).map_or(offset, |(_, usual, at)| {
@@ -44,7 +47,8 @@ impl Lateness {
         let before = std::mem::replace(&mut self.latest, late);
         // After a stall they come late too, but each less so than the one before.
         let grows = late > OVERLOAD && (OVERLOAD / 4..late).contains(&before);
-        self.overloaded = grows || self.overloaded && late > OVERLOAD / 4;
+        let queued = batches as f64 * late.div_duration_f64(reading.time.since(since));
+        self.overloaded = grows && queued >= LEAST_QUEUE || self.overloaded && late > OVERLOAD / 4;
     }
 
     /// Takes a reading from after the local time `drawn`. No queue explains the offset that it proves, so that is usual.
@@ -74,10 +78,19 @@ mod tests {
 
     /// Whether it is overloaded after each of some heartbeats, which are signed 100 ms apart and take so long.
     fn verdicts(delays_ms: &[u64]) -> Vec<bool> {
+        verdicts_at(10, delays_ms)
+    }
+
+    fn verdicts_at(batches_a_beat: u64, delays_ms: &[u64]) -> Vec<bool> {
         let mut lateness = Lateness::default();
         let hear = |(beat, delay): (u64, &u64)| {
             let reading = Reading { epoch: 1, time: Time(beat * 100_000) };
-            lateness.heard(reading, beat, Duration::ZERO, Time(7_000_000 + beat * 100_000 + delay * 1000));
+            lateness.heard(
+                reading,
+                batches_a_beat * beat,
+                Duration::ZERO,
+                Time(7_000_000 + beat * 100_000 + delay * 1000),
+            );
             lateness.overloaded
         };
         (1..).zip(delays_ms).map(hear).collect()
@@ -87,6 +100,7 @@ mod tests {
     fn a_queue_that_grows_is_overload_until_it_has_drained_and_a_stall_is_not() {
         assert_eq!(verdicts(&[5, 150, 300, 250, 160, 70]), [false, false, true, true, true, false]);
         assert_eq!(verdicts(&[5, 900, 810, 720, 630]), [false; 5]);
+        assert_eq!(verdicts_at(1, &[5, 150, 300, 900, 1800]), [false, false, false, false, true]);
     }
 
     #[test]
