@@ -83,8 +83,15 @@ impl Repeats {
         }
     }
 
-    /// Notes a batch that was sent. QUIC resends before it sends anything new.
-    pub(crate) fn sent(&mut self, now: Time, gate: &Gate, quic: &Connection, batch: &[u8], segment: usize) {
+    /// Notes a batch that was sent, and returns whether it holds a message. QUIC resends before it sends anything new.
+    pub(crate) fn sent(
+        &mut self,
+        now: Time,
+        gate: &Gate,
+        quic: &Connection,
+        batch: &[u8],
+        segment: usize,
+    ) -> bool {
         let round_trip = quic.min_rtt();
         let longest = self.longest(quic);
         let ConnectionStats { path, frame_tx, .. } = quic.stats();
@@ -124,6 +131,7 @@ impl Repeats {
                 self.waiting.insert(at, (due, batch.clone(), segment));
             }
         }
+        has_message
     }
 
     fn longest(&self, quic: &Connection) -> Duration {
