@@ -11,6 +11,8 @@ pub use rankcast_topology::encode;
 use rankcast_topology::{StreamId, take_decoded};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::Time;
+
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
@@ -65,7 +67,9 @@ pub enum Carriage {
     Reliable,
     /// At once, as *soft state*, which its sender repeats before long. That may be lost, or overtake other messages.
     Soft,
-    /// As soft state, with the next that crosses the link, or else on the link's next beat of this period.
+    /// As soft state, with the next that crosses the link, or else at this time.
+    By(Time),
+    /// The same, at the link's next beat of this period.
     OnBeat(Duration),
 }
 

@@ -150,8 +150,11 @@ impl<O: Clone> Links<O> {
             let now = host.now();
             let due = match carriage {
                 Carriage::Reliable => slot.link.send(now, lane, topic, bytes).then_some(now),
-                Carriage::Soft => slot.link.send_soft(now, None, lane, topic, bytes),
-                Carriage::OnBeat(period) => slot.link.send_soft(now, Some(period), lane, topic, bytes),
+                Carriage::Soft => slot.link.send_soft(now, lane, topic, bytes),
+                Carriage::By(due) => slot.link.send_soft(due, lane, topic, bytes),
+                Carriage::OnBeat(period) => {
+                    slot.link.send_soft(slot.link.next_beat(now, period), lane, topic, bytes)
+                }
             };
             due.inspect(|&due| slot.due = slot.due.min(due)).is_some()
         });

@@ -89,10 +89,10 @@ impl Soft {
     }
 
     /// Holds a message until it is `due` at the latest. Returns when to release it.
-    pub(crate) fn hold(&mut self, now: Time, due: Time, message: (Lane, Topic, Bytes)) -> Time {
+    pub(crate) fn hold(&mut self, due: Time, message: (Lane, Topic, Bytes)) -> Time {
         let has_room = self.held.len() < MOST_HELD && message.2.len() <= MOST_BODIES * BODY_BYTES;
         self.held.push(message);
-        self.due = self.due.min(if has_room { due } else { now });
+        self.due = self.due.min(if has_room { due } else { Time(0) });
         self.due
     }
 

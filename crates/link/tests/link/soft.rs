@@ -9,7 +9,7 @@ fn say(pair: &mut Pair, count: u32) -> Vec<u32> {
     pair.ends[1].messages.clear();
     for number in 0..count {
         let message = Bytes::copy_from_slice(&number.to_be_bytes());
-        pair.ends[0].link.send_soft(pair.now, None, LANE, Topic::Head, message);
+        pair.ends[0].link.send_soft(pair.now, LANE, Topic::Head, message);
         pair.run(ms(100));
     }
     pair.run(ms(5_000));
@@ -26,7 +26,8 @@ fn soft_state_that_can_wait_takes_the_place_of_a_pulse_and_is_not_acknowledged()
     pair.run(ms(10_000));
     let before = [0, 1].map(|end| pair.ends[end].sent.len());
     for _ in 0..100 {
-        pair.ends[0].link.send_soft(pair.now, Some(BEAT), LANE, Topic::Head, "still here".into());
+        let due = pair.ends[0].link.next_beat(pair.now, BEAT);
+        pair.ends[0].link.send_soft(due, LANE, Topic::Head, "still here".into());
         pair.run(ms(100));
     }
     let sent = [0, 1].map(|end| pair.ends[end].sent.len() - before[end]);
@@ -68,7 +69,8 @@ fn soft_state_of_any_size_and_amount_arrives_through_a_bottleneck() {
     let mut pair = Pair::settled(|_| {});
     (pair.bottleneck, pair.queue) = (ms(1), ms(50));
     for len in 0..2000 {
-        pair.ends[0].link.send_soft(pair.now, Some(BEAT), LANE, Topic::Gossip, vec![7; len].into());
+        let due = pair.ends[0].link.next_beat(pair.now, BEAT);
+        pair.ends[0].link.send_soft(due, LANE, Topic::Gossip, vec![7; len].into());
     }
     pair.run(ms(10_000));
     let mut lens = Vec::from_iter(pair.ends[1].messages.iter().map(|it| it.3.len()));

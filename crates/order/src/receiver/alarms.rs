@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_wire::{Event, Outbox, Time};
 
-use crate::routes::Routes;
+use crate::{heads::timing::RENEWAL, routes::Routes};
 
 /// How often the receiver is looked at. Trouble must last from one look to the next.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -38,7 +38,8 @@ impl Alarms {
     }
 
     pub fn look(&mut self, look: Look, routes: &Routes, out: &mut Outbox) {
-        self.next_look = (out.now + PERIOD).nearest_beat(out.phase());
+        // The lane wakes for its nonce then anyway.
+        self.next_look = (out.now + (PERIOD - RENEWAL / 2)).next_beat(RENEWAL, out.phase());
         // The first look is at a receiver that has only just started.
         let Some(last) = self.last.replace(look) else {
             (self.last, self.next_look) = (Some(Look::default()), out.now + STARTUP);

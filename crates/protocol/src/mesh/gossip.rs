@@ -3,7 +3,9 @@
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
 use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded};
-use rankcast_wire::{Budget, Carriage, Counter, Event, Outbox, QUICK_BEAT, Topic, decode, encode};
+use rankcast_wire::{
+    Action, Budget, Carriage, Counter, Event, Outbox, Phase, QUICK_BEAT, Time, Topic, decode, encode,
+};
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -20,6 +22,9 @@ const WORK_BURST: u64 = 20_000;
 const HEAVY: u64 = 200;
 /// A metered link gets one in this many of the hellos that only make up for dropped messages.
 const METERED_HELLOS: u64 = 6;
+/// Receivers speak on the mesh's beat. Their relays take turns within this time, or all words would reach the relays near a
+/// monitor at once, and flights would wait behind those checks.
+const SPREAD: Duration = Duration::from_millis(125);
 /// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
 pub(super) const REMIND: Duration = Duration::from_secs(300);
 
@@ -40,6 +45,14 @@ pub fn work(bytes: usize) -> u64 {
 /// Reads what follows a message, if anything does. Bytes that are no such value make the message malformed.
 fn following<T: DeserializeOwned>(rest: &[u8]) -> Option<Option<T>> {
     if rest.is_empty() { Some(None) } else { decode(rest).map(Some) }
+}
+
+fn put_off(sent: &mut [Action], due: Time) {
+    for action in sent {
+        if let Action::Message { carriage, .. } = action {
+            *carriage = Carriage::By(due);
+        }
+    }
 }
 
 impl MeshLane {
@@ -240,9 +253,16 @@ impl MeshLane {
         match (self.forwarder.judge(&self.me.mesh, way, progress.clone(), out.now).ok()?, detour) {
             (Verdict::Pass { .. }, Some(links)) => self.pass_along(monitor, &links, progress, out),
             (Verdict::Pass { node, turn }, None) => {
+                let before = out.actions.len();
                 self.pass_on(monitor, turn, progress.clone(), out);
-                if self.me.mesh.neighbour(self.me.node, link).is_some_and(|far| far.node == node) {
+                if let Some(far) = self.me.mesh.neighbour(self.me.node, link).filter(|far| far.node == node) {
                     self.send_by_detour([node, monitor], turn, progress, out);
+                    if far.role == Role::Receiver {
+                        put_off(
+                            &mut out.actions[before..],
+                            out.now.next_beat(SPREAD, Phase::own(self.me.node)),
+                        );
+                    }
                 }
             }
             (Verdict::Excess, _) => out.count(Counter::Throttled, 1),

@@ -95,8 +95,11 @@ impl Bulletin {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let due =
-            if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) };
+        let due = if self.owed {
+            Some(self.due)
+        } else {
+            self.standing.map(|(_, again)| (again + BEAT).max(self.due))
+        };
         // A stream that was not live may be by now, and the node's next account should not say otherwise.
         let is_urgent = self.owed && self.standing.is_some_and(|(told, _)| told.state != State::Live);
         due.map(|due| if is_urgent { due } else { due.next_beat(BEAT, self.phase) })
