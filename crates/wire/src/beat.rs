@@ -3,7 +3,7 @@
 //! Waking costs an idle node far more than what it then does. So whatever can wait does so until a beat, and beats go by
 //! the wall clock, so that a relay's neighbours all speak at once. A wrong wall clock costs only wake-ups.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use rankcast_topology::NodeId;
 
@@ -13,8 +13,6 @@ use crate::Time;
 pub const BEAT: Duration = Duration::from_millis(500);
 /// For what should not wait that long. It divides [`BEAT`].
 pub const QUICK_BEAT: Duration = Duration::from_millis(50);
-/// In microseconds. A nonce has been to the grid's furthest source and back by its start.
-const DOWNWARD: Range<u64> = 40_000..65_000;
 /// A prime number of microseconds, which spreads consecutive nodes over any period.
 const SPREAD: u64 = 7_919;
 
@@ -36,7 +34,8 @@ impl Phase {
     /// A relay's toward its receivers. It is late enough to bring the answers to what they asked on the common beat, and
     /// differs among relays, so that receivers that share a machine do not all check signatures at once.
     pub fn downward(self, relay: NodeId) -> Self {
-        Self(self.0.wrapping_sub(DOWNWARD.start + Self::own(relay).0 % (DOWNWARD.end - DOWNWARD.start)))
+        let half = QUICK_BEAT.as_micros() as u64 / 2;
+        Self(self.0.wrapping_sub(half + Self::own(relay).0 % half))
     }
 }
 
