@@ -214,6 +214,7 @@ mod tests {
     #[test]
     fn messages_wait_their_turn_and_frames_cannot_crowd_them_out() {
         let message = |link, byte| Message {
+            carriage: Default::default(),
             link: LinkId(link),
             lane: Lane::Mesh,
             topic: Topic::Gossip,

@@ -98,6 +98,11 @@ impl Outbox {
         self.actions.push(Action::Message { link, lane: self.lane, topic, bytes, carriage });
     }
 
+    /// When a timer that has just fired does so again, on the mesh's beat. The clocks drift, so it may have been a little early.
+    pub fn next_beat(&self, period: std::time::Duration) -> Time {
+        (self.now + period / 64).next_beat(period, self.phase())
+    }
+
     /// The phase of the mesh's beats.
     pub fn phase(&self) -> Phase {
         Phase::common(self.now, self.wall)

@@ -357,7 +357,7 @@ impl Replica {
     }
 
     pub fn beat(&mut self, group: &mut Group, out: &mut Outbox) {
-        self.next_beat = out.now + BEAT;
+        self.next_beat = out.next_beat(BEAT);
         self.store.beat();
         if self.store.is_hung() {
             let detail =
