@@ -246,7 +246,8 @@ impl Teller {
             let beside = me.mesh.neighbours(me.node).first().map_or(0, |far| far.node.0);
             wait = wait.min(BEAT * (1 + beside % period(&me.mesh).div_duration_f32(BEAT) as u32));
         }
-        self.due = (out.now + wait).nearest_beat(out.phase());
+        // Longer periods are no multiples of the beat.
+        self.due = if wait <= PERIOD { (out.now + wait).nearest_beat(out.phase()) } else { out.now + wait };
         self.told += 1;
         // A count alone would go back with a restored memory snapshot, and monitors would ignore the node.
         self.number.1 = (self.number.1 + 1).max(out.wall.saturating_sub(self.number.0) / 1000);
