@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rankcast_evidence::{Emission, Terms};
-use rankcast_plan::Feed;
+use rankcast_plan::{Feed, StageId};
 use rankcast_topology::{Hash, LinkId, NodeId, SecretKey};
 use rankcast_wire::{Budget, Identity, Outbox, Time};
 
@@ -137,12 +137,12 @@ impl Outlet {
         }
     }
 
-    /// The dormant children of a stage that could use an emission and are not behind.
-    pub fn dormant<'a>(&self, stage: &'a OwnStage, emission: &Emission, now: Time) -> Vec<(&'a Feed, Need)> {
+    /// The dormant children of a stage that are not behind, and could use an emission with this trail.
+    pub fn dormant<'a>(&self, stage: &'a OwnStage, trail: &[StageId], now: Time) -> Vec<(&'a Feed, Need)> {
         let is_current =
             |child: &&Dormant| child.feed.link.is_some_and(|link| !self.muted.is_behind(link, now));
         let children = stage.dormant.iter().filter(is_current);
-        children.filter_map(|child| Some((&child.feed, child.need(emission.stages())?))).collect()
+        children.filter_map(|child| Some((&child.feed, child.need(trail)?))).collect()
     }
 
     /// Takes children's requests and calls out of a link's frames, and answers them.

@@ -120,7 +120,7 @@ impl Sender {
         self.outlet.serials = serials;
         out.count(Counter::Emissions, 1);
         let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
-        let dormant = self.outlet.dormant(stage, &emitted.emission, out.now);
+        let dormant = self.outlet.dormant(stage, emitted.emission.stages(), out.now);
         self.outlet.send(&terms, fed, dormant, &emitted, out);
         Some(())
     }

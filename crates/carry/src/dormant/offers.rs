@@ -27,6 +27,8 @@ const SAMPLE_BYTES_A_SECOND: f64 = 1e6;
 
 #[derive(Debug, Default)]
 pub struct Offers {
+    /// The parked flights that have been called for, which the relay must now mix and [offer](Offers::offer).
+    pub to_unpark: Vec<Seq>,
     children: BTreeMap<LinkId, Child>,
 }
 
@@ -81,7 +83,8 @@ struct Kept {
     end: Seq,
     made: Time,
     need: Need,
-    parcel: Arc<Packed>,
+    /// None while its flight is parked.
+    parcel: Option<Arc<Packed>>,
     /// How often it has been sent, and when it last was.
     sent: (u8, Time),
 }
@@ -90,9 +93,29 @@ impl Offers {
     /// Takes a parcel of the flight that ends there, for a child that is so far away.
     pub fn offer(
         &mut self,
+        child: (LinkId, Duration),
+        flight: (Seq, Need),
+        parcel: Arc<Packed>,
+        out: &mut Outbox,
+    ) {
+        self.keep(child, flight, Some(parcel), out);
+    }
+
+    /// The same for a flight that has no parcel until it is called for.
+    pub fn offer_parked(&mut self, child: (LinkId, Duration), end: Seq, out: &mut Outbox) {
+        self.keep(child, (end, Need::Unlikely), None, out);
+    }
+
+    /// Whether a child would be sent the flight that ends there, though it seemed unlikely to lack it.
+    pub fn is_awaited(&self, link: LinkId, end: Seq, now: Time) -> bool {
+        self.children.get(&link).is_some_and(|child| child.awaits(end, Need::Unlikely, now))
+    }
+
+    fn keep(
+        &mut self,
         (link, delay): (LinkId, Duration),
         (end, need): (Seq, Need),
-        parcel: Arc<Packed>,
+        parcel: Option<Arc<Packed>>,
         out: &mut Outbox,
     ) {
         let (child, now) = (self.children.entry(link).or_default(), out.now);
@@ -100,8 +123,12 @@ impl Offers {
             && child.kept.pop_front_if(|kept| now.since(kept.made) > KEEP + 2 * delay).is_some()
         {}
         let mut kept = Kept { end, made: now, need, parcel, sent: (0, now) };
-        if child.state.sends_uncalled(need, now) || child.called.contains(&end) {
+        if child.awaits(end, need, now) {
             kept.send(link, out);
+        }
+        if let Some(parked) = child.kept.iter_mut().rfind(|it| it.end == end && it.parcel.is_none()) {
+            *parked = Kept { made: parked.made, ..kept };
+            return;
         }
         let is_urgent = need != Need::Unlikely && kept.sent.0 == 0;
         child.kept.push_back(kept);
@@ -131,6 +158,7 @@ impl Offers {
                 if times == 0 || times <= round.min(ROUNDS - 1) && now.since(last) >= Feed::GRACE {
                     kept.send(link, out);
                 }
+                self.to_unpark.extend(kept.parcel.is_none().then_some(end));
             }
         }
     }
@@ -176,6 +204,10 @@ impl Offers {
 }
 
 impl Child {
+    fn awaits(&self, end: Seq, need: Need, now: Time) -> bool {
+        self.state.sends_uncalled(need, now) || self.called.contains(&end)
+    }
+
     /// Each flight is in two notices or more, if others follow it.
     fn tell(&mut self, link: LinkId, out: &mut Outbox) {
         let now = out.now;
@@ -198,8 +230,9 @@ impl Child {
 
 impl Kept {
     fn send(&mut self, link: LinkId, out: &mut Outbox) {
+        let Some(parcel) = &self.parcel else { return };
         self.sent = (self.sent.0 + 1, out.now);
-        out.count(Counter::DormantBytesSent, self.parcel.evidence_bytes + self.parcel.packet_bytes);
-        Packed::clone(&self.parcel).send(link, out);
+        out.count(Counter::DormantBytesSent, parcel.evidence_bytes + parcel.packet_bytes);
+        Packed::clone(parcel).send(link, out);
     }
 }

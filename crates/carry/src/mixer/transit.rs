@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Outbox, Time};
+use rankcast_wire::{Counter, Outbox, Seq, Time};
 
 use super::{
     Noticed,
@@ -14,11 +14,12 @@ use super::{
     decoding::{Decoded, Decoding},
     pool::Pool,
     sampling::Sampling,
+    standby::{Parked, Standby},
     vetting::Vetting,
 };
 use crate::{
     Tallies,
-    dormant::Calls,
+    dormant::{Calls, Need},
     flights::InFlight,
     format::{Draft, Evidence, Packet, Preview, Sheet},
     gate::{Arrival, ParcelId},
@@ -32,6 +33,7 @@ use crate::{
 pub struct Relay<'a> {
     pub outlet: &'a mut Outlet,
     pub sampling: &'a mut Sampling,
+    pub standby: &'a mut Standby,
     pub decoding: &'a mut Decoding,
     pub down: &'a BTreeSet<LinkId>,
     pub tallies: &'a mut Tallies,
@@ -51,11 +53,14 @@ pub struct Transit {
     pools: Vec<Vec<Option<Pool>>>,
     /// One for each of the route's stages.
     cut_through: Vec<CutThrough>,
+    parked: Option<Box<Parked>>,
+    /// Those that were tallied as emitted while they were parked.
+    tallied: Generations,
     handled: Generations,
 }
 
 impl Transit {
-    pub fn new(terms: Terms, route: Arc<Route>, progress: Progress) -> Self {
+    pub fn new(terms: Terms, route: Arc<Route>, progress: Progress, parks: bool) -> Self {
         let shapes = || (0..Generations::MOST).map_while(|generation| terms.shape(generation));
         let pools = |stage: &OwnStage| {
             shapes().map(|shape| Some(Pool::new(&terms, shape, stage, &route.feeds))).collect()
@@ -65,6 +70,8 @@ impl Transit {
             cut_through: route.stages.iter().map(|_| CutThrough::Waiting).collect(),
             progress,
             vetting: Some(Vetting::new(terms.clone())),
+            parked: parks.then(Box::default),
+            tallied: Generations::NONE,
             handled: Generations::NONE,
             terms,
             route,
@@ -82,7 +89,7 @@ impl Transit {
 
     /// Mixes what it can of a parcel whose manifest has yet to come, generation after generation.
     pub fn preview(&mut self, feed: usize, Preview { roots, packets, .. }: &Preview) {
-        let mut stages = self.route.stages.iter().zip(&mut self.pools);
+        let mut stages = self.route.stages.iter().zip(&mut self.pools).filter(|_| self.parked.is_none());
         let Some((stage, pools)) = stages.find(|(stage, _)| stage.feeds.contains(&feed)) else { return };
         for ((generation, &root), pool) in (0..).zip(roots).zip(pools) {
             let premix =
@@ -122,6 +129,14 @@ impl Transit {
             relay.noticed.proofs.extend(vetting.judge(parcel, (feed, self.route.stages[stage].id), &voucher));
             self.pools.iter_mut().flatten().flatten().for_each(|pool| pool.drop_void(now));
         }
+        if let Some(parked) = &mut self.parked {
+            let is_usual = !feed.is_dormant() && parked.parcel.is_none_or(|first| first == parcel);
+            if is_usual && vetting.verdict(parcel).is_some_and(Result::is_ok) {
+                return parked.add(parcel, packets);
+            }
+            self.unpark(relay);
+            return self.take(stage, parcel, None, packets, relay);
+        }
         let voucher = match vetting.verdict(parcel) {
             Some(Ok(voucher)) => Some(voucher),
             Some(Err(Flaw::False)) => None,
@@ -149,11 +164,61 @@ impl Transit {
                 };
         }
         relay.tallies.add_false(&self.terms, feed, false_packets, relay.out);
+        if false_packets > 0 {
+            relay.standby.beware(now);
+        }
+    }
+
+    /// Whether it is the parked flight that ends there.
+    pub fn is_parked_as(&self, end: Seq) -> bool {
+        self.parked.is_some() && self.terms.header().seqs().end == end
+    }
+
+    /// Takes any parked packets as if they had just come.
+    pub fn unpark(&mut self, relay: &mut Relay) {
+        if let Some(Parked { parcel: Some(parcel), packets, .. }) = self.parked.take().map(|parked| *parked) {
+            self.take(0, parcel, None, packets, relay);
+        }
+    }
+
+    /// Gives notice of a parked flight once it is whole. It is unparked if it stops short, or a child may well need it.
+    fn advance_parked(&mut self, relay: &mut Relay, tick: bool) {
+        let Some(parked) = self.parked.as_mut().filter(|parked| !parked.is_offered) else { return };
+        let (stage, header, now) = (&self.route.stages[0], self.terms.header(), relay.out.now);
+        let verdict = parked.parcel.and_then(|parcel| self.vetting.as_ref()?.verdict(parcel));
+        let Some(Ok(voucher)) = verdict.filter(|_| parked.is_whole(&self.terms)) else {
+            if tick {
+                self.unpark(relay);
+            }
+            return;
+        };
+        let trail = Vec::from_iter(voucher.stages().chain([stage.id]));
+        let children = relay.outlet.dormant(stage, &trail, now);
+        let children = children.iter().filter_map(|&(feed, need)| Some((feed.link?, need)));
+        let (children, end) = (children.filter(|(link, _)| !relay.down.contains(link)), header.seqs().end);
+        let is_wanted =
+            |(link, need)| need != Need::Unlikely || relay.outlet.offers.is_awaited(link, end, now);
+        if voucher.statement().generations.len() < header.generations.len() || children.clone().any(is_wanted)
+        {
+            return self.unpark(relay);
+        }
+        for (&id, link) in children.filter_map(|(link, _)| self.terms.plan().mesh.links.get_key_value(&link))
+        {
+            relay.outlet.offers.offer_parked((id, link.delay), end, relay.out);
+        }
+        let all = Generations::below(header.generations.len());
+        (parked.is_offered, self.tallied, self.handled) = (true, all, all);
+        let batches = header.batches_in(all.iter());
+        relay.tallies.emitted += batches;
+        relay.tallies.enough += batches;
+        relay.out.count(Counter::Handled, batches);
+        relay.calls.have(end);
     }
 
     /// Makes every emission that is due. Parents come first, so one stage's may set off the next.
     /// Waits end only on a `tick`: until then, what a stage lacks may be in this node's own queue.
     pub fn advance(&mut self, relay: &mut Relay, tick: bool) {
+        self.advance_parked(relay, tick);
         for stage in 0..self.pools.len() {
             // A shortfall that a sole parent passes on must not cost a wait at every hop.
             let feeds = &self.route.stages[stage].feeds;
@@ -215,7 +280,7 @@ impl Transit {
             {
                 fed.extend(present);
             }
-            let mut dormant = relay.outlet.dormant(plan, &emitted.emission, now);
+            let mut dormant = relay.outlet.dormant(plan, emitted.emission.stages(), now);
             dormant.retain(|(child, _)| child.link.is_some_and(|link| !relay.down.contains(&link)));
             relay.outlet.send(&self.terms, fed, dormant, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);
@@ -284,11 +349,14 @@ impl Transit {
         self.handled |= emitted.generations();
         for sheet in &emitted.sheets {
             let Some(pool) = &self.pools[stage][usize::from(sheet.generation)] else { continue };
-            let batches = header.batches_in([sheet.generation]);
+            let batches = header.batches_in((Generations::one(sheet.generation) & !self.tallied).iter());
             relay.tallies.emitted += batches;
             let enough = pool.is_ready() || decoded.has(sheet.generation);
             relay.tallies.enough += batches * u64::from(enough);
             relay.out.count(Counter::MixedShort, u64::from(!enough));
+            if !enough {
+                relay.standby.beware(relay.out.now);
+            }
         }
     }
 
@@ -314,11 +382,16 @@ impl InFlight for Transit {
     }
 
     fn due(&self) -> Option<Time> {
+        if let Some(parked) = &self.parked {
+            return (parked.parcel.is_some() && !parked.is_offered).then(|| self.progress.quiet_at());
+        }
         (0..self.pools.len()).flat_map(|stage| self.dues(stage)).map(|(_, due)| due).min()
     }
 
     fn held_bytes(&self) -> usize {
         let pooled: usize = self.pools.iter().flatten().flatten().map(Pool::held_bytes).sum();
-        pooled + self.vetting.as_ref().map_or(0, Vetting::held_bytes)
+        pooled
+            + self.parked.as_ref().map_or(0, |parked| parked.bytes)
+            + self.vetting.as_ref().map_or(0, Vetting::held_bytes)
     }
 }

@@ -24,7 +24,7 @@ const FULL: [usize; 16] = [48_000; 16];
 /// The source's parcels reach `a` in eight parts, 0.1 ms apart.
 fn line(mtu: u16) -> Net {
     let mut net = Net::with_mtu(LINE, mtu);
-    net.cut_through();
+    net.amend(|plan| plan.extensions.cuts_through = true);
     net.tamper(("s", "a"), |frames| {
         let parts = (0..).zip(frames.chunks(frames.len().div_ceil(8)));
         parts.map(|(at, part)| (HOP + at * HOP / 10, part.to_vec())).collect()

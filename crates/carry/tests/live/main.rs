@@ -7,5 +7,6 @@ mod late;
 mod liars;
 mod net;
 mod plans;
+mod standby;
 mod timing;
 mod top_ups;

@@ -435,10 +435,10 @@ impl Net {
         told.iter().for_each(|name| self.hand(name, Input::Plan(self.plan.clone())));
     }
 
-    /// Moves every node to the same plan with cut-through.
-    pub fn cut_through(&mut self) {
+    /// Moves every node to a changed plan.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Plan)) {
         let mut plan = self.plan.plan.whole();
-        plan.extensions.cuts_through = true;
+        change(&mut plan);
         self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         let names = Vec::from_iter(self.nodes.keys().map(|&node| self.plan.mesh.node_name(node)));
         self.replan(&Vec::from_iter(names.iter().map(String::as_str)));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rankcast_plan::Feed;
+use rankcast_plan::{Feed, StageId};
 use smallvec::SmallVec;
 
 use super::entry::Entry;
@@ -30,6 +30,11 @@ impl Voucher {
     /// The parent's statement.
     pub fn statement(&self) -> &Statement {
         self.0.tip.statement()
+    }
+
+    /// The stages that its packets have been through.
+    pub fn stages(&self) -> impl Iterator<Item = StageId> {
+        self.0.tip.trail().into_iter().map(|entry| entry.statement().stage)
     }
 
     /// Whether it is for this flight, and its trail has not proved forged.
