@@ -30,6 +30,9 @@ pub trait Host<O> {
     /// The next batch in one of this worker's sockets, if any waits.
     fn read(&mut self, socket: usize) -> Option<Datagrams>;
 
+    /// The bytes that its sockets are sure to hold of each of so many `streams` that it runs.
+    fn socket_room(&self, streams: usize) -> usize;
+
     /// Sends datagrams of `segment` bytes, which have `waited` out a [`Host::lead`].
     fn send(&mut self, outlet: &O, waited: Duration, batch: &mut [u8], segment: usize);
 

@@ -4,7 +4,7 @@ use rankcast_protocol::{Input, Machine, Output, lanes, outlives_key};
 use rankcast_topology::{Mesh, SecretKey};
 use rankcast_wire::{Action, Counter, Lane, Time, earliest};
 
-use crate::{Class, Host, LinkMail, Mail, Message, Started, Work, worker::Worker};
+use crate::{Class, Host, LinkMail, Mail, Message, Started, Work, feeds::Feeds, worker::Worker};
 
 /// Notes are passed on unread, so these are guesses. One for the auditor holds a flight's packets.
 const NOTE_BYTES: usize = 1 << 10;
@@ -25,6 +25,7 @@ impl<O: Clone> Worker<O> {
     }
 
     pub fn start_lanes(&mut self, host: &mut dyn Host<O>) {
+        self.feeds = Feeds::new(&self.identity, &self.placement, self.index);
         for lane in lanes(&self.identity.mesh, self.identity.node) {
             if !self.runs(lane) || self.lanes.contains_key(&lane) {
                 continue;
@@ -115,6 +116,7 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, lane, topic, bytes, carriage } => {
                         let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
                         host.spend(Work::Output, 1, len);
+                        let Some(message) = self.ports.trail(message, out.io.now) else { continue };
                         if self.index == 0 {
                             self.outgoing.push(message);
                         } else if !host.offer(0, Mail::Links(LinkMail::Send(message)), Class::Messages, len) {

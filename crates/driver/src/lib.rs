@@ -12,6 +12,7 @@
 //! The host should steer datagrams to the sockets of the [`Placement`]. Any that reach another worker are handed over.
 
 mod backlog;
+mod feeds;
 mod host;
 mod lag;
 mod lanes;

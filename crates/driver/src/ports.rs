@@ -7,11 +7,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_link::{Channel, MAX_BATCH_BYTES};
-use rankcast_topology::LinkId;
-use rankcast_wire::{Lane, Time, earliest};
+use rankcast_link::{Channel, MAX_BATCH_BYTES, Throttle};
+use rankcast_topology::{LinkId, StreamId};
+use rankcast_wire::{Counter, Lane, Time, Topic, earliest};
 
-use crate::{Host, LinkMail, Mail, Route, Run, Work, mail::Up};
+use crate::{Class, Host, LinkMail, Mail, Message, Route, Run, Work, mail::Up};
 
 /// After a pause this long in a worker's frames, their link may have gone over to the slow watch of an idle one.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -34,6 +34,10 @@ pub(crate) struct Ports<O> {
 struct Port<O> {
     link: Up<O>,
     channel: Channel,
+    /// For the streams that the neighbour has granted credit for.
+    throttles: BTreeMap<StreamId, Throttle>,
+    /// The messages that wait behind those, each with when it came.
+    trailing: Vec<(Time, StreamId, Message)>,
     waiting: VecDeque<Waiting>,
     /// When frames last came or went.
     used: Time,
@@ -64,6 +68,8 @@ impl<O> Ports<O> {
                 own_drops: link.gate.excusable(),
                 link,
                 channel,
+                throttles: BTreeMap::new(),
+                trailing: Vec::new(),
                 waiting: VecDeque::new(),
             }),
         );
@@ -93,6 +99,18 @@ impl<O> Ports<O> {
         self.up.get(&link).inspect(|port| port.link.gate.excuse_loss(datagrams));
     }
 
+    /// Grants credit for a run that has left a socket with `room` for so many bytes of its stream.
+    pub fn grant(&mut self, stream: StreamId, run: &Run, room: usize, host: &mut dyn Host<O>) {
+        if let Some(port) = self.up.get_mut(&run.link).filter(|port| port.link.since <= run.began)
+            && let Some(read) = run.reads.last()
+            && let Some(mut datagram) =
+                port.channel.grant(host.now(), stream, (&read.bytes, run.segment, run.reached), room)
+        {
+            let len = datagram.len();
+            host.send(&port.link.outlet, Duration::ZERO, &mut datagram, len);
+        }
+    }
+
     /// The frames in a run, unless it is of no session that is up.
     pub fn open(&mut self, lane: Lane, run: Run, host: &mut dyn Host<O>) -> Option<Vec<Bytes>> {
         let port = self.up.get_mut(&run.link).filter(|port| port.link.since <= run.began)?;
@@ -101,6 +119,8 @@ impl<O> Ports<O> {
             host.spend(Work::Seal, read.bytes.len().div_ceil(run.segment), read.bytes.len());
             port.channel.open_in_place(now, lane, read.bytes, run.segment, &mut frames);
         }
+        // An empty one only asks for credit.
+        frames.retain(|frame| !frame.is_empty());
         if std::mem::replace(&mut port.own_drops, port.link.gate.excusable()) < port.own_drops {
             self.dropped_at = Some(now);
         }
@@ -114,12 +134,35 @@ impl<O> Ports<O> {
         let Some(port) = self.up.get_mut(&link) else { return };
         let now = host.now();
         if let Some(frames) = port.link.gate.offer(now, lane, frames) {
-            let lead = host.lead(&port.link.outlet);
-            port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
+            match lane {
+                Lane::Stream(stream) if port.link.session.account(stream).1.is_some() => {
+                    port.throttles
+                        .entry(stream)
+                        .or_insert_with(|| Throttle::new(port.link.gate.round_trip))
+                        .offer(frames, now);
+                }
+                _ => {
+                    let lead = host.lead(&port.link.outlet);
+                    port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
+                }
+            }
         }
         port.note_use(link, now, host);
         self.timers.retain(|&(_, other)| other != link);
         self.timers.extend(port.release(now, host).map(|at| (at, link)));
+    }
+
+    /// Keeps a heartbeat behind the frames that wait for credit, since its lateness is how the neighbour learns of that queue.
+    /// Any other message is handed back.
+    pub fn trail(&mut self, message: Message, now: Time) -> Option<Message> {
+        if let (Topic::Head, Lane::Stream(stream)) = (message.topic, message.lane)
+            && let Some(port) = self.up.get_mut(&message.link)
+            && port.throttles.get(&stream).is_some_and(|throttle| throttle.held_since().is_some())
+        {
+            port.trailing.push((now, stream, message));
+            return None;
+        }
+        Some(message)
     }
 
     /// Sends the frames whose time has come.
@@ -158,8 +201,30 @@ impl<O> Port<O> {
         });
     }
 
+    fn spend_credit(&mut self, now: Time, host: &mut dyn Host<O>) {
+        for (&stream, throttle) in self.throttles.iter_mut().filter(|(_, it)| it.deadline().is_some()) {
+            let (lane, lead) = (Lane::Stream(stream), host.lead(&self.link.outlet));
+            let (sealed, grant) = self.link.session.account(stream);
+            let mut unsealed: usize =
+                self.waiting.iter().filter(|it| it.lane == lane).map(|it| it.frames.len()).sum();
+            while let Some(frames) = throttle.release(sealed.wrapping_add(unsealed as u32), grant, now) {
+                unsealed += frames.len();
+                self.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
+            }
+            let held_since = throttle.held_since().unwrap_or(Time::NEVER);
+            for (.., message) in
+                self.trailing.extract_if(.., |(came, of, _)| *of == stream && *came < held_since)
+            {
+                let len = message.bytes.len();
+                let passed = host.offer(0, Mail::Links(LinkMail::Send(message)), Class::Messages, len);
+                host.count(Counter::MessagesDropped, (!passed).into());
+            }
+        }
+    }
+
     /// Sends what may go by `now`, and returns when more may.
     fn release(&mut self, now: Time, host: &mut dyn Host<O>) -> Option<Time> {
+        self.spend_credit(now, host);
         while let Some(Waiting { lead, lane, frames, .. }) = self.waiting.pop_front_if(|next| next.due <= now)
         {
             self.seal(lead, lane, &frames, host);
@@ -167,6 +232,7 @@ impl<O> Port<O> {
         while let Some((lane, frames)) = self.link.gate.release(now) {
             self.seal(Duration::ZERO, lane, &frames, host);
         }
-        earliest([self.waiting.front().map(|next| next.due), self.link.gate.deadline()])
+        let throttled = self.throttles.values().filter_map(Throttle::deadline).min();
+        earliest([throttled, self.waiting.front().map(|next| next.due), self.link.gate.deadline()])
     }
 }

@@ -9,7 +9,7 @@ use rankcast_wire::{Counter, Identity, Lane, Topic};
 
 use crate::{
     BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run, backlog::Backlog,
-    lanes::Running, ports::Ports,
+    feeds::Feeds, lanes::Running, ports::Ports,
 };
 
 pub(crate) struct Worker<O> {
@@ -17,6 +17,7 @@ pub(crate) struct Worker<O> {
     pub placement: Arc<Placement>,
     pub identity: Identity,
     pub backlog: Backlog,
+    pub feeds: Feeds,
     pub ports: Ports<O>,
     pub lanes: BTreeMap<Lane, Running>,
     /// Worker 0's own messages, which its links take before they do anything else.
@@ -29,9 +30,11 @@ impl<O: Clone> Worker<O> {
     pub fn new(index: usize, placement: Arc<Placement>, identity: Identity) -> Self {
         let role = identity.mesh.nodes[&identity.node].role;
         let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role, identity.room) };
+        let feeds = Feeds::new(&identity, &placement, index);
+        let frames = frames.max(feeds.backlog_bytes().min(identity.room));
         let backlog = Backlog::new(frames, Class::Messages.budget(role, identity.room));
         let (lanes, outgoing, lag) = Default::default();
-        Self { index, placement, identity, backlog, ports: Ports::new(), lanes, outgoing, lag }
+        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, lag }
     }
 
     pub fn runs(&self, lane: Lane) -> bool {
@@ -58,8 +61,18 @@ impl<O: Clone> Worker<O> {
         }
     }
 
+    /// Adds a run that has left its socket to the backlog, or gives it back.
+    pub fn admit(&mut self, run: Run, host: &mut dyn Host<O>) -> Result<(), Run> {
+        if let Some(Lane::Stream(stream)) = run.lane()
+            && let Some(room) = self.feeds.credit(stream, host)
+        {
+            self.ports.grant(stream, &run, room, host);
+        }
+        self.backlog.offer(run)
+    }
+
     fn queue(&mut self, run: Run, host: &mut dyn Host<O>) {
-        if let Err(run) = self.backlog.offer(run) {
+        if let Err(run) = self.admit(run, host) {
             self.shed(Some(run.link), run.count(), host);
         }
     }

@@ -20,6 +20,8 @@ pub(crate) const PULSE: Slot = 258;
 /// Says, with no proof, that its sender has no session.
 pub(crate) const KNOCK: &[u8] = b"\x01\x03rankcast knock";
 pub(crate) const SOFT: Slot = 260;
+/// The slot before it begins a label.
+pub(crate) const GRANTS: Slot = 262;
 
 pub(crate) fn slot_of(lane: Lane) -> Slot {
     match lane {

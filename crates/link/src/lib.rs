@@ -18,7 +18,7 @@ mod terms;
 
 pub use caller::unlabel;
 pub use datagram::{Kind, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, runs};
-pub use frames::{Channel, Cipher, Session, batch_len};
+pub use frames::{Channel, Cipher, Grant, Session, Throttle, batch_len};
 pub use gate::Gate;
 pub use link::{Event, Link};
 pub use liveness::FullSize;

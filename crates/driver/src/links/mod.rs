@@ -97,7 +97,7 @@ impl<O: Clone> Links<O> {
                     let weight = run.weight();
                     offer(lane, Mail::Sealed(run), Class::Frames, weight, local, host)
                 }
-                _ => local.backlog.offer(run(read)).is_ok(),
+                _ => local.admit(run(read), host).is_ok(),
             };
             if !taken {
                 host.count(Counter::FramesShed, count);

@@ -72,6 +72,13 @@ impl Reader {
         socket.spill.next(|| self.intake.read(socket, shared))
     }
 
+    /// What its sockets at one address hold of each of so many `streams`. Worker 0's first has none if it has others.
+    pub(crate) fn room(&self, streams: usize) -> usize {
+        let Some(first) = self.sockets.first() else { return 0 };
+        let sockets = self.sockets.iter().filter(|socket| socket.address == first.address).count();
+        first.buffer_bytes / streams.div_ceil((sockets - usize::from(self.worker == 0)).max(1))
+    }
+
     /// How many bytes it has read since the last call.
     pub(crate) fn take_count(&mut self) -> usize {
         std::mem::take(&mut self.intake.bytes_read)

@@ -83,6 +83,10 @@ impl Host<Arc<Outlet>> for Thread {
         self.reader.read(socket, &self.shared)
     }
 
+    fn socket_room(&self, streams: usize) -> usize {
+        self.reader.room(streams)
+    }
+
     fn send(&mut self, outlet: &Arc<Outlet>, waited: Duration, batch: &mut [u8], segment: usize) {
         self.held.send(self.index, outlet, waited, batch, segment);
     }

@@ -9,7 +9,7 @@ use rankcast_protocol::{Input, Output};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Counters, Entropy, Identity, Lane, Time};
 
-use super::{Machine, Mail};
+use super::{Machine, Mail, socket::SOCKET_BYTES};
 use crate::{Group, processor::Cost, world::Outside};
 
 /// The bytes of a QUIC packet from which its header's mask is drawn.
@@ -86,6 +86,10 @@ impl Host<Outlet> for Simulated<'_> {
             self.machine.gates.get(&datagrams.route).inspect(|gate| gate.excuse_loss(dropped));
         }
         Some(datagrams)
+    }
+
+    fn socket_room(&self, streams: usize) -> usize {
+        SOCKET_BYTES / 2 / streams
     }
 
     fn send(&mut self, terms: &Outlet, _: Duration, batch: &mut [u8], segment: usize) {

@@ -7,7 +7,7 @@ use rankcast_link::{Kind, runs};
 use rankcast_wire::Lane;
 
 /// What the kernel keeps for a socket where `net.core.rmem_max` has been raised to a usual 4 MiB.
-const SOCKET_BYTES: usize = 4 << 20;
+pub const SOCKET_BYTES: usize = 4 << 20;
 
 /// The worker whose socket takes a batch. As in the runtime, the first datagram decides.
 pub fn steer(datagrams: &Datagrams, placement: &Placement) -> usize {
