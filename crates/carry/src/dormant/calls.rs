@@ -14,7 +14,6 @@ use rankcast_wire::{Counter, Outbox, Seq, Time};
 
 use super::{
     breaker::Breaker,
-    duplicates::Duplicates,
     offers::LONGEST_STATE,
     race::{Race, Timed, USELESS},
 };
@@ -34,7 +33,6 @@ pub struct Calls {
     had: BTreeSet<Seq>,
     parents: BTreeMap<LinkId, Parent>,
     pub breaker: Breaker,
-    pub duplicates: Duplicates,
     race: Race,
     muted: BTreeMap<LinkId, Muted>,
 }
@@ -63,11 +61,7 @@ impl Calls {
         parent.patience = patience;
         for (end, age) in flights {
             if parent.wanted.len() < MOST_WANTED {
-                let due = now
-                    + self
-                        .duplicates
-                        .stretch(patience.first)
-                        .saturating_sub(Duration::from_millis(age.into()));
+                let due = now + patience.first.saturating_sub(Duration::from_millis(age.into()));
                 parent.wanted.entry(end).or_insert((due, 0));
             }
         }
@@ -83,11 +77,7 @@ impl Calls {
         } else if !has && !is_covered {
             match parent.wanted.get(&end) {
                 Some((_, 1..)) => self.race.miss(end, now),
-                _ => self.race.time(Timed {
-                    end,
-                    link,
-                    due: now + self.duplicates.stretch(parent.patience.first.max(Feed::GRACE)),
-                }),
+                _ => self.race.time(Timed { end, link, due: now + parent.patience.first.max(Feed::GRACE) }),
             }
         }
     }
@@ -126,14 +116,6 @@ impl Calls {
             self.muted.entry(link).or_insert(Muted { told: out.now, reached: end }).told = out.now;
             out.frames(link, Signal::Mute.frames());
         }
-    }
-
-    /// Whether it keeps a feed muted, whose samples are no duplicates.
-    pub fn is_muting(&self, now: Time) -> bool {
-        let called = |link| self.parents.get(link).map_or(Time(0), |parent| parent.called);
-        self.muted
-            .iter()
-            .any(|(link, muted)| called(link) + USELESS < muted.told && now < muted.told + 2 * USELESS)
     }
 
     /// Notes that this node has all that it needs of the flight that ends there.

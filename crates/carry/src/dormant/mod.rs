@@ -7,13 +7,12 @@
 //! Only the first hop of a detour waits. After it, the flight's own trail shows who else must lack it ([`Need`]).
 //!
 //! A second copy is work, and a shortage of processor time must not bring more work. So a child *dismisses* a feed whose
-//! copies come second, mutes a usual one that stays behind ([`race`]), waits longer after many [`duplicates`], and makes
-//! no calls while flights are late by every way ([`breaker`]).
+//! copies come second, mutes a usual one that stays behind ([`race`]), and makes no calls while flights are late by every
+//! way ([`breaker`]).
 
 mod breaker;
 mod calls;
 mod child;
-mod duplicates;
 mod offers;
 mod race;
 

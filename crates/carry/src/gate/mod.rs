@@ -322,7 +322,6 @@ impl Gate {
             return Err(State::Refused);
         };
         if !stale {
-            self.calls.duplicates.flight();
             self.calls.breaker.arrived(terms.header().accepted, !route.feeds[feed].is_dormant(), out.now);
         }
         let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
@@ -347,9 +346,6 @@ impl Gate {
                 Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
             let end = fresh.terms.header().seqs().end;
-            if !untallied.is_empty() && fresh.came_both_ways() && !self.calls.is_muting(out.now) {
-                self.calls.duplicates.duplicate();
-            }
             if fresh.route.feeds[feed].is_dormant() {
                 self.calls.fed(link, end, fresh.is_covered(), out);
             } else {

@@ -49,12 +49,6 @@ impl Fresh {
         Some(first)
     }
 
-    /// Whether a dormant feed has offered some of it, and the usual ones all.
-    pub fn came_both_ways(&self) -> bool {
-        let mut feeds = self.route.feeds.iter().zip(&self.offers);
-        feeds.any(|(feed, [once, _])| feed.is_dormant() && !once.is_empty()) && self.is_covered()
-    }
-
     /// Whether the usual feeds from other nodes have each offered every generation.
     pub fn is_covered(&self) -> bool {
         let all = Generations::below(self.terms.header().generations.len());
