@@ -136,10 +136,7 @@ impl<O> Ports<O> {
         if let Some(frames) = port.link.gate.offer(now, lane, frames) {
             match lane {
                 Lane::Stream(stream) if port.link.session.account(stream).1.is_some() => {
-                    port.throttles
-                        .entry(stream)
-                        .or_insert_with(|| Throttle::new(port.link.gate.round_trip))
-                        .offer(frames, now);
+                    port.throttles.entry(stream).or_default().offer(frames, now);
                 }
                 _ => {
                     let lead = host.lead(&port.link.outlet);

@@ -62,6 +62,8 @@ pub fn run(mut script: &[u8]) {
         if let [honest @ End { channel: Some(_), .. }, End { channel: Some(channel), .. }] = &mut ends {
             honest.take_soft(now, [pulse; 2].map(|body| channel.seal_soft(body)));
         }
+        let grants = ends[1].channel.as_mut().map(|channel| channel.seal_false_grants(pulse));
+        ends[0].inbound.extend(grants);
         now = now + Duration::from_millis(millis.into());
         exchange(&mut ends, now, lost);
     }

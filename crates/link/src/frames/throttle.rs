@@ -32,6 +32,7 @@ const LONGEST_TRIP: Duration = Duration::from_secs(4);
 const FORGIVEN: u32 = 10;
 
 /// Keeps frames back while the neighbour's socket has no room for them.
+#[derive(Default)]
 pub struct Throttle {
     /// Each with when it was offered.
     held: VecDeque<(Time, Vec<Bytes>)>,
@@ -40,13 +41,12 @@ pub struct Throttle {
     /// When the latest grant came.
     granted: Time,
     looked: Time,
-    declared_trip: Duration,
 }
 
 struct Meter {
     grant: Grant,
     /// The least time lately from sending a datagram to the grant that covers it, less its wait in the socket.
-    round_trip: Duration,
+    round_trip: Option<Duration>,
     /// When frames that are not known to have been read left, and the first one's number.
     sent: VecDeque<(Time, u32)>,
     /// How many frames were offered at each time of late, and in all.
@@ -57,11 +57,6 @@ struct Meter {
 }
 
 impl Throttle {
-    /// For a link with this declared round trip.
-    pub fn new(declared_trip: Duration) -> Self {
-        Self { held: VecDeque::new(), meter: None, granted: Time(0), looked: Time(0), declared_trip }
-    }
-
     /// Takes frames, which will leave together.
     pub fn offer(&mut self, frames: Vec<Bytes>, now: Time) {
         if let Some(meter) = &mut self.meter {
@@ -78,14 +73,16 @@ impl Throttle {
         // Nobody has read what was never sent.
         if let Some((grant, at)) = grant.filter(|&(it, at)| at > self.granted && !precedes(next, it.read)) {
             let since = at.since(std::mem::replace(&mut self.granted, at));
-            self.meter.get_or_insert_with(|| Meter::new(grant, self.declared_trip)).take(grant, since);
+            self.meter.get_or_insert_with(|| Meter::new(grant)).take(grant, since);
         }
         self.meter.take_if(|meter| meter.stalled.is_some_and(|(since, _)| now >= since + LAPSE));
         if let Some(meter) = &mut self.meter {
             if !meter.has_room(next, now) {
                 let (_, probe) = meter.stalled.get_or_insert((now, now + PERSIST));
                 if now < offered + PATIENCE {
-                    return (now >= *probe).then(|| vec![Bytes::new()]).inspect(|_| *probe = now + PERSIST);
+                    *Some(probe).filter(|probe| now >= **probe)? = now + PERSIST;
+                    meter.sent.push_back((now, next));
+                    return Some(vec![Bytes::new()]);
                 }
             }
             meter.sent.push_back((now, next));
@@ -105,9 +102,9 @@ impl Throttle {
 }
 
 impl Meter {
-    fn new(grant: Grant, round_trip: Duration) -> Self {
+    fn new(grant: Grant) -> Self {
         let (sent, offers) = Default::default();
-        Self { grant, round_trip, sent, offers, offered: 0, stalled: None }
+        Self { grant, round_trip: None, sent, offers, offered: 0, stalled: None }
     }
 
     /// Takes a grant that came so long `since` the last.
@@ -118,24 +115,24 @@ impl Meter {
         (self.grant, self.stalled) = (grant, None);
         let read = std::iter::from_fn(|| self.sent.pop_front_if(|(_, first)| precedes(*first, grant.read)));
         if let Some((left, _)) = read.last() {
-            self.round_trip = grant
-                .reached
-                .since(left)
-                .min(self.round_trip + since.min(PERSIST) / FORGIVEN)
-                .min(LONGEST_TRIP);
+            let most = self.round_trip.map_or(LONGEST_TRIP, |trip| trip + since.min(PERSIST) / FORGIVEN);
+            self.round_trip = Some(grant.reached.since(left).min(most).min(LONGEST_TRIP));
         }
     }
 
     /// What is on the wire takes no room in the socket. Twice a round trip's frames are allowed for that, so no distance
     /// slows a stream, and one that was held up can catch up.
     fn has_room(&mut self, next: u32, now: Time) -> bool {
-        let span = RATE_SPAN.max(2 * self.round_trip);
+        let trips = 2 * self.round_trip.unwrap_or(LONGEST_TRIP);
+        let span = RATE_SPAN.max(trips);
         while self.sent.pop_front_if(|(at, _)| now.since(*at) > LONGEST_TRIP).is_some() {}
         while let Some((_, frames)) = self.offers.pop_front_if(|(at, _)| now.since(*at) > span) {
             self.offered -= frames;
         }
-        let on_the_wire = self.offered as f64 * (2 * self.round_trip).div_duration_f64(span);
-        u64::from(next.wrapping_sub(self.grant.read)) < u64::from(self.grant.window) + on_the_wire as u64
+        let on_the_wire = self.offered as f64 * trips.div_duration_f64(span);
+        self.round_trip.is_none()
+            || u64::from(next.wrapping_sub(self.grant.read))
+                < u64::from(self.grant.window) + on_the_wire as u64
     }
 }
 
@@ -157,7 +154,7 @@ mod tests {
     /// `carries` in some. Returns the most that its socket held, and the longest that a frame was kept back in ms.
     fn run(delay: u64, reads: impl Fn(u64) -> bool, carries: impl Fn(u64) -> bool) -> (usize, u64) {
         let (mut throttle, mut credit, mut next) =
-            (Throttle::new(Duration::from_millis(2 * delay.min(30))), Credit::default(), u32::MAX - 120_000);
+            (Throttle::default(), Credit::default(), u32::MAX - 120_000);
         let (mut down, mut up) = (VecDeque::new(), VecDeque::<(u64, Vec<u8>)>::new());
         let (mut fullest, mut longest, mut released) = (0, 0, 0);
         for ms in 0..4_000 {
@@ -198,8 +195,7 @@ mod tests {
 
     #[test]
     fn no_distance_holds_a_stream_up() {
-        let [near, far, further_than_declared] = [1, 30, 90].map(|delay| run(delay, |_| true, |_| true).1);
-        assert!(near + far == 0 && further_than_declared < 60, "{further_than_declared}");
+        assert_eq!([1, 30, 90, 400].map(|delay| run(delay, |_| true, |_| true).1), [0; 4]);
     }
 
     #[test]
