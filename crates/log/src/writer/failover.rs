@@ -24,6 +24,9 @@ const MAX_DOUBLINGS: u32 = 4;
 /// The first such wait. It lets a writer stall for two timeouts, however long before that its last keep-alive left.
 const BACK_OFF: Duration = KEEP_ALIVE.saturating_mul(4);
 
+/// Marks stand in for keep-alives for this long at most. Only a keep-alive takes back a writer's word that it is unfit.
+const LONGEST_STAND_IN: Duration = KEEP_ALIVE.saturating_mul(10);
+
 /// How near a source is to claiming by itself.
 #[derive(Clone, Copy, Default)]
 enum Standby {
@@ -50,6 +53,8 @@ enum Standby {
 pub struct Failover {
     standby: Standby,
     next_keep_alive: Option<Time>,
+    /// When the last keep-alive left, if it said that the writer is fit.
+    said_fit: Option<Time>,
     /// When this run was last deposed, and how many times in a row before that.
     deposed: Option<(Time, u32)>,
 }
@@ -79,10 +84,22 @@ impl Writer {
     /// may not know, and would use numbers again.
     pub(super) fn keep_alive(&mut self, out: &mut Outbox) {
         if !self.group.fails_over() || (matches!(self.role, Role::Waiting) && !self.has_lost_log()) {
-            self.failover.next_keep_alive = None;
-        } else if self.failover.next_keep_alive.is_none_or(|at| at <= out.now) {
-            self.failover.next_keep_alive = Some(out.now + self.group.keep_alive_gap());
+            (self.failover.next_keep_alive, self.failover.said_fit) = (None, None);
+            return;
+        }
+        let gap = self.group.keep_alive_gap();
+        if let (Some(said), Some(marked)) =
+            (self.failover.said_fit, self.lead().and_then(|lead| lead.pipeline.hurried_to_all))
+            && Some(marked + gap) > self.failover.next_keep_alive
+            && marked < said + LONGEST_STAND_IN
+            && self.is_fit(out.now)
+        {
+            self.failover.next_keep_alive = Some(marked + gap);
+        }
+        if self.failover.next_keep_alive.is_none_or(|at| at <= out.now) {
             let is_fit = self.has_lost_log() || self.is_fit(out.now);
+            (self.failover.next_keep_alive, self.failover.said_fit) =
+                (Some(out.now + gap), is_fit.then_some(out.now));
             let message = Message::KeepAlive { epoch: self.candidacy.claimed, is_fit };
             self.group.peers().for_each(|keeper| self.group.hurry(keeper, &message, out));
         }

@@ -64,6 +64,8 @@ pub struct Pipeline {
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
+    /// When marks last went as frames to every keeper and spare.
+    pub hurried_to_all: Option<Time>,
     /// How long the quickest quorum takes for a sync.
     sync_time: Duration,
     /// A quorum has synced the entries up to here.
@@ -126,6 +128,7 @@ impl Pipeline {
             bytes: 0,
             followers: BTreeMap::new(),
             marks_due: None,
+            hurried_to_all: None,
             sync_time: Duration::ZERO,
             stored: adopted.index,
             committed: adopted.index,
@@ -340,6 +343,7 @@ impl Pipeline {
         let mut followers = std::mem::take(&mut self.followers);
         followers.retain(|keeper, _| self.audience.contains(keeper));
         self.marks_due = None;
+        let mut hurried = 0;
         for &keeper in &self.audience {
             let follower = followers.entry(keeper).or_default();
             let index = self.stored.min(follower.sent).max(self.dropped);
@@ -358,9 +362,13 @@ impl Pipeline {
             } else if hurry && follower.takes_hurried_marks() {
                 group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
+                hurried += usize::from(group.members.contains(&keeper));
             } else {
                 group.send(keeper, &mark, out);
             }
+        }
+        if hurried == group.members.len() {
+            self.hurried_to_all = Some(out.now);
         }
         self.followers = followers;
     }
