@@ -54,8 +54,6 @@ fn parse(mut frame: Bytes) -> Option<(Position, Piece)> {
 pub struct Arrivals {
     entries: BTreeMap<Position, (NodeId, Partial)>,
     bytes: usize,
-    /// Where the last large entry was joined. It is used again once that has been written.
-    joined: Bytes,
 }
 
 impl Arrivals {
@@ -91,14 +89,7 @@ impl Arrivals {
             }
             let (source, partial) = first.remove();
             self.bytes -= partial.weight();
-            if whole && partial.weight() > 64 << 10 && std::env::var("RANKCAST_TRY").is_ok_and(|it| it == "a")
-            {
-                let buffer =
-                    std::mem::take(&mut self.joined).try_into_mut().map(Vec::from).unwrap_or_default();
-                let start;
-                (self.joined, start) = partial.join_in(buffer, rankcast_wire::disk::BLOCK_BYTES)?;
-                return Some((source, self.joined.slice(start..)));
-            } else if whole {
+            if whole {
                 return Some((source, partial.join()?));
             }
         }

@@ -77,22 +77,14 @@ impl Partial {
 
     /// The message, if it is whole. Nothing has checked its contents.
     pub fn join(&self) -> Option<Bytes> {
-        self.join_in(Vec::new(), 1).map(|(buffer, _)| buffer)
-    }
-
-    /// The same in a buffer's memory. Returns all of that, and the place with this `alignment` where the message starts.
-    pub fn join_in(&self, mut message: Vec<u8>, alignment: usize) -> Option<(Bytes, usize)> {
         let layout = self.layout.filter(|_| self.is_whole())?;
-        message.clear();
-        message.reserve_exact(layout.pieces() * layout.piece + alignment - 1);
-        let start = message.as_ptr().align_offset(alignment);
-        message.resize(start, 0);
+        let mut message = Vec::with_capacity(layout.pieces() * layout.piece);
         for pieces in self.blocks.values() {
             let chunks: Vec<_> = pieces.iter().map(|(chunk, piece)| (*chunk, &piece[..])).collect();
             erasure::append_data(&chunks, &mut message).ok()?;
         }
-        message.truncate(start + layout.len);
-        Some((message.into(), start))
+        message.truncate(layout.len);
+        Some(message.into())
     }
 }
 

@@ -5,7 +5,7 @@
 use std::{
     fs::{File, OpenOptions},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -57,34 +57,23 @@ impl Bulk {
         stage.resize(BLOCK_BYTES + STAGE_BYTES, 0);
         let start = stage.as_ptr().align_offset(BLOCK_BYTES);
         let (stage, mut filled) = (&mut stage[start..][..STAGE_BYTES], 0);
-        let first = parts.first().map_or(&[][..], |part| part);
-        let aligned = if first.as_ptr().align_offset(BLOCK_BYTES) == 0 {
-            first.len() / BLOCK_BYTES * BLOCK_BYTES
-        } else {
-            0
-        };
-        let (mut aligned, first) = first.split_at(aligned);
-        for mut part in [first].into_iter().chain(parts.iter().skip(1).map(|part| &part[..])) {
+        for mut part in parts.iter().map(|part| &part[..]) {
             while !part.is_empty() {
                 let taken;
                 (taken, part) = part.split_at(part.len().min(STAGE_BYTES - filled));
                 stage[filled..][..taken.len()].copy_from_slice(taken);
                 filled += taken.len();
                 if filled == STAGE_BYTES {
-                    self.write(std::mem::take(&mut aligned), stage)?;
+                    self.write(stage)?;
                     filled = 0;
                 }
             }
         }
-        self.write(aligned, &stage[..filled])
+        self.write(&stage[..filled])
     }
 
-    fn write(&mut self, aligned: &[u8], staged: &[u8]) -> io::Result<()> {
-        let slices =
-            Vec::from_iter([aligned, staged].into_iter().filter(|it| !it.is_empty()).map(io::IoSlice::new));
-        let written = rustix::io::pwritev(&self.file, &slices, self.len)?;
-        self.len += written as u64;
-        if written == aligned.len() + staged.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    fn write(&mut self, blocks: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(blocks, self.len).map(|()| self.len += blocks.len() as u64)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
