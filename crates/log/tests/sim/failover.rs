@@ -1,11 +1,11 @@
 //! Standbys that take over by themselves.
 
 use rankcast_topology::Failover;
-use rankcast_wire::Event;
+use rankcast_wire::{Event, api::Request};
 
 use crate::{
     keeping::{busy, finish, flows},
-    publisher::Load,
+    publisher::{Load, publish},
     regrouping::keepers,
     restoring::{offer, split, take_over},
     world::{KEEPER, SOURCE, STANDBY, World, ms},
@@ -43,6 +43,21 @@ fn a_standby_writes_within_200_ms_of_a_death_a_freeze_or_a_cut_and_nobody_fails_
         let [stream, source, from] = ["s", "t", "s"].map(String::from);
         let told = Vec::from_iter(world.takeovers.iter().map(|(_, event)| event.clone()));
         assert_eq!(told, [Event::Takeover { stream, source, from, epoch: won, automatic: true }]);
+    }
+}
+
+#[test]
+fn a_writer_whose_marks_stand_in_for_its_keep_alives_is_replaced_as_soon_and_not_before() {
+    for busy_ms in [1000, 1130, 1270, 1410] {
+        let (world, _) = &mut automatic(3);
+        for request in 1..=busy_ms / 10 {
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish("busy", request) });
+            world.run(ms(10));
+        }
+        assert!(world.takeovers.is_empty());
+        world.kill(SOURCE);
+        world.run(ms(200));
+        assert!(epoch(world, STANDBY).is_some(), "after {busy_ms} ms");
     }
 }
 
