@@ -95,7 +95,7 @@ Copies and pages include 8 for touching the heap, which a run of 5 s does not am
 A receiver's sleeps 1.4 times. So neither has wake-ups left to save at that rate.
 
 A keeper sleeps 6.8 times a flight, which is a quarter of its cost. Two commit rounds each wake its worker, its disk thread, and its worker again. The disk thread could run the lane itself
-and save two of those. That was not built: a slow lane would then hold up the disk.
+and save two of those. That was not built: a slow lane would then hold up the disk. [A later design](source-and-keepers.md) saves four.
 
 At 100 batches a second a keeper spends about 150 µs on each wake-up, whatever it is for, as its caches are cold, and over a third of them are for no flight. Pulses could go to a socket that wakes nobody, if an ask could be told from a beat without its key.
 
