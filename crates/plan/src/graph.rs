@@ -32,6 +32,8 @@ pub struct Graph {
     pub roles: Vec<Role>,
     pub ways: Vec<Way>,
     pub outbound: Vec<Vec<WayId>>,
+    /// Those of each node's outbound ways that lead to relays.
+    pub onward: Vec<Vec<WayId>>,
     pub inbound: Vec<Vec<WayId>>,
 }
 
@@ -39,7 +41,14 @@ impl Graph {
     pub fn new(topology: &Topology) -> Self {
         let (nodes, roles) = topology.nodes.iter().map(|(&id, node)| (id, node.role)).unzip();
         let outbound = vec![Vec::new(); topology.nodes.len()];
-        let mut graph = Self { nodes, roles, ways: Vec::new(), inbound: outbound.clone(), outbound };
+        let mut graph = Self {
+            nodes,
+            roles,
+            ways: Vec::new(),
+            inbound: outbound.clone(),
+            onward: outbound.clone(),
+            outbound,
+        };
         for (&id, link) in &topology.links {
             let [a, b] = &link.ends;
             for (from, to) in [(a, b), (b, a)] {
@@ -49,6 +58,7 @@ impl Graph {
                     let capacity =
                         from.capacity.map_or(f64::INFINITY, |bits| bits as f64 / 8.0 * (1.0 - RESERVED));
                     graph.outbound[tail].push(graph.ways.len());
+                    graph.onward[tail].extend((ends.1 == Role::Relay).then_some(graph.ways.len()));
                     graph.inbound[head].push(graph.ways.len());
                     graph.ways.push(Way { link: id, tail, head, delay: link.delay, capacity });
                 }

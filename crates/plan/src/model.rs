@@ -178,7 +178,7 @@ impl Feed {
     /// feed has more, which tells the two apart.
     pub const SPARES_WITH_TOP_UPS: usize = 1;
 
-    /// How much later than its dormant feed a child's usual feed may be, beyond what the plan expects. It outlasts a
+    /// How much later than its dormant feed a child's usual feed may be at most, beyond what the plan expects. It outlasts a
     /// busy relay's time slices, and leaves most of a batch's 50 ms for the way round.
     pub const GRACE: Duration = Duration::from_millis(10);
 

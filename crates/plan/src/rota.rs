@@ -49,10 +49,13 @@ impl Rota {
             lacking = short(&next);
             best = cmp::min_by_key(best, next, |turns| shortcomings(turns));
         }
-        let mut rota = Self { loads: vec![0.0; ground.footings.len()], ..Self::default() };
         let patience = PATIENCE / 3 / best.len() as u64;
-        for (turn, lean) in best {
-            let layout = lean.finish(kind, patience);
+        Self::of(ground, best.into_iter().map(|(turn, lean)| (turn, lean.finish(kind, patience))))
+    }
+
+    pub fn of(ground: &Ground, turns: impl IntoIterator<Item = (Turn, Layout)>) -> Self {
+        let mut rota = Self { loads: vec![0.0; ground.footings.len()], ..Self::default() };
+        for (turn, layout) in turns {
             rota.loads.iter_mut().zip(&layout.loads).for_each(|(sum, load)| *sum += turn.share() * load);
             rota.overloaded.extend(&layout.overloaded);
             for (&receiver, cut) in layout.unserved.iter().chain(&layout.underprotected) {

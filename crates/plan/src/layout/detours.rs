@@ -14,7 +14,7 @@ use rankcast_topology::Role;
 
 use crate::{
     Feed,
-    graph::{Graph, Vertex, WayId},
+    graph::{Graph, Vertex, Way, WayId},
 };
 
 /// Lengths are in microseconds.
@@ -56,37 +56,62 @@ pub struct Post {
 pub struct Detours {
     /// The way that feeds each standby, parents first.
     pub standbys: Vec<WayId>,
-    pub dormant: BTreeSet<WayId>,
+    /// For each way, whether it is a dormant feed.
+    pub dormant: Vec<bool>,
     /// When a flight reaches the end of the longest detour that is in no doubt.
     pub longest: Length,
 }
 
-#[derive(Clone, Debug)]
+/// What searches read of a way, close together. Each relay's ways are read once for every relay above it.
+#[derive(Clone, Copy)]
+struct Hop {
+    length: Length,
+    tail: u32,
+    head: u32,
+    /// Whether it is all that its head needs, or would feed an idle relay.
+    is_feed: bool,
+    /// Whether it could be a dormant feed, and whether it is one.
+    is_free: bool,
+    is_dormant: bool,
+    /// Whether its tail usually hangs on its head.
+    runs_back: bool,
+}
+
+#[derive(Clone, Copy)]
 struct Node {
-    post: Post,
-    /// When a flight reaches it while nothing fails.
+    /// When a flight reaches it while nothing fails, and when in the present search.
     usual: Length,
-    /// For an idle relay: the way that would feed it.
-    feed: Option<WayId>,
+    reached: Length,
+    state: State,
+    is_planned: bool,
     carries: bool,
-    /// The relays, and the receivers, that it feeds or would feed.
+}
+
+/// Where a node stands in the search round one failure.
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unaffected,
+    /// It hangs on what has failed. This is the best way to it so far, if it is within reach.
+    CutOff(u32),
+    ReachedBy(u32),
+    Dead,
+}
+
+/// The relays and the receivers that a node feeds or would feed. For an idle relay, also the way that would feed it.
+#[derive(Clone, Default)]
+struct Family {
+    feed: Option<WayId>,
     relays: Vec<Vertex>,
     receivers: Vec<Vertex>,
-    /// While it hangs on what has failed: when a flight reaches it now, and by which way.
-    cut_off: Option<(Length, WayId)>,
 }
 
 struct Search<'a> {
     graph: &'a Graph,
-    ways: &'a [(Use, Length)],
+    hops: Vec<Hop>,
     nodes: Vec<Node>,
-    /// For each node, its ways to relays.
-    onward: Vec<Vec<WayId>>,
-    /// For each node, the ways into it with their tails, and whether it is cut off. Most ways into
-    /// such nodes come from others, and these tell so within the processor's cache.
-    inward: Vec<Vec<(WayId, Vertex)>>,
-    is_below: Vec<bool>,
-    dormant: Vec<bool>,
+    families: Vec<Family>,
+    /// The nodes that are cut off, each with when and by which way it can be reached.
+    open: BinaryHeap<Reverse<(Length, u32)>>,
     longest: Length,
 }
 
@@ -95,7 +120,8 @@ impl Detours {
     pub fn find(graph: &Graph, source: Vertex, ways: &[(Use, Length)], posts: &[Post]) -> Self {
         let mut search = Search::new(graph, ways, posts);
         search.hang_idle_relays();
-        let mut stranded = search.nodes[source].children();
+        let Family { relays, receivers, .. } = &search.families[source];
+        let mut stranded = [&relays[..], receivers].concat();
         for relay in
             (0..posts.len()).filter(|&at| graph.roles[at] == Role::Relay && posts[at].planned.is_some())
         {
@@ -105,186 +131,219 @@ impl Detours {
         for node in stranded {
             search.go_round(node, false);
         }
-        let standbys = search.nodes.iter().filter(|node| node.carries);
-        let standbys = BTreeSet::from_iter(standbys.filter_map(|node| Some((node.usual, node.feed?))));
+        search.cover_standbys();
+        let standbys = search.nodes.iter().zip(&search.families).filter(|(node, _)| node.carries);
+        let standbys =
+            BTreeSet::from_iter(standbys.filter_map(|(node, family)| Some((node.usual, family.feed?))));
         Self {
             standbys: standbys.into_iter().map(|(_, way)| way).collect(),
-            dormant: (0..ways.len()).filter(|&way| search.dormant[way]).collect(),
+            dormant: search.hops.iter().map(|hop| hop.is_dormant).collect(),
             longest: search.longest,
         }
     }
 }
 
-impl Node {
-    fn children(&self) -> Vec<Vertex> {
-        [&self.relays[..], &self.receivers].concat()
-    }
-
-    fn reached(&self) -> Length {
-        self.cut_off.map_or(self.usual, |(at, _)| at)
-    }
-}
-
 impl<'a> Search<'a> {
-    fn new(graph: &'a Graph, ways: &'a [(Use, Length)], posts: &[Post]) -> Self {
-        let node = |&post: &Post| Node {
-            post,
-            usual: post.planned.unwrap_or(NOWHERE),
-            feed: None,
-            carries: post.planned.is_some(),
-            relays: Vec::new(),
-            receivers: Vec::new(),
-            cut_off: None,
+    fn new(graph: &'a Graph, ways: &[(Use, Length)], posts: &[Post]) -> Self {
+        let node = |post: &Post| {
+            let (usual, is_planned) = (post.planned.unwrap_or(NOWHERE), post.planned.is_some());
+            Node { usual, reached: usual, state: State::Unaffected, is_planned, carries: is_planned }
         };
-        let nodes = posts.iter().map(node).collect();
-        let to_relay = |way: &&WayId| graph.roles[graph.ways[**way].head] == Role::Relay;
-        let onward =
-            graph.outbound.iter().map(|all| all.iter().filter(to_relay).copied().collect()).collect();
-        let inward = graph
-            .inbound
-            .iter()
-            .map(|all| all.iter().map(|&way| (way, graph.ways[way].tail)).collect())
-            .collect();
-        let is_below = vec![false; posts.len()];
-        let mut search = Self {
+        let mut families = vec![Family::default(); posts.len()];
+        let hop = |(&Way { tail, head, .. }, &(used, length))| {
+            if matches!(used, Use::Whole | Use::Part) {
+                let Family { relays, receivers, .. } = &mut families[tail];
+                (if graph.roles[head] == Role::Relay { relays } else { receivers }).push(head);
+            }
+            let (is_feed, is_free) =
+                (used == Use::Whole, used == Use::Free && posts[tail].gives && posts[head].takes);
+            Hop {
+                length,
+                tail: tail as u32,
+                head: head as u32,
+                is_feed,
+                is_free,
+                is_dormant: false,
+                runs_back: false,
+            }
+        };
+        let hops = graph.ways.iter().zip(ways).map(hop).collect();
+        Self {
             graph,
-            ways,
-            nodes,
-            onward,
-            inward,
-            is_below,
-            dormant: vec![false; ways.len()],
+            hops,
+            nodes: posts.iter().map(node).collect(),
+            families,
+            open: BinaryHeap::new(),
             longest: 0,
-        };
-        for (way, _) in graph.ways.iter().zip(ways).filter(|(_, it)| matches!(it.0, Use::Whole | Use::Part)) {
-            let (is_relay, parent) = (search.is_relay(way.head), &mut search.nodes[way.tail]);
-            (if is_relay { &mut parent.relays } else { &mut parent.receivers }).push(way.head);
         }
-        search
-    }
-
-    fn is_relay(&self, vertex: Vertex) -> bool {
-        self.graph.roles[vertex] == Role::Relay
-    }
-
-    fn is_free(&self, way: WayId) -> bool {
-        let ends = &self.graph.ways[way];
-        self.ways[way].0 == Use::Free && self.nodes[ends.tail].post.gives && self.nodes[ends.head].post.takes
     }
 
     fn hang_idle_relays(&mut self) {
-        let givers = self.nodes.iter().enumerate().filter(|(_, node)| node.carries && node.post.gives);
-        let mut open = BinaryHeap::from_iter(givers.map(|(at, node)| Reverse((node.usual, at))));
+        let givers =
+            (0..self.nodes.len()).filter(|&at| self.nodes[at].carries && !self.graph.onward[at].is_empty());
+        let mut open = BinaryHeap::from_iter(givers.map(|at| Reverse((self.nodes[at].usual, at))));
         while let Some(Reverse((reached, tail))) = open.pop() {
-            for &way in &self.onward[tail] {
-                let (head, at) = (self.graph.ways[way].head, reached + self.ways[way].1);
-                let node = &self.nodes[head];
-                if !node.carries && at < node.usual && self.is_free(way) {
-                    (self.nodes[head].usual, self.nodes[head].feed) = (at, Some(way));
-                    open.push(Reverse((at, head)));
+            for &way in &self.graph.onward[tail] {
+                let Hop { head, length, is_free, .. } = self.hops[way];
+                let (node, at) = (&mut self.nodes[head as usize], reached + length);
+                if !node.carries && at < node.usual && is_free {
+                    (node.usual, node.reached, self.families[head as usize].feed) = (at, at, Some(way));
+                    open.push(Reverse((at, head as usize)));
                 }
             }
         }
         for head in 0..self.nodes.len() {
-            if let Some(way) = self.nodes[head].feed {
-                self.nodes[self.graph.ways[way].tail].relays.push(head);
+            if let Some(way) = self.families[head].feed {
+                self.families[self.hops[way].tail as usize].relays.push(head);
             }
         }
+        for &way in self.graph.onward.iter().flatten() {
+            let hop = &mut self.hops[way];
+            let head = &self.families[hop.head as usize];
+            hop.is_feed |= head.feed == Some(way);
+            hop.runs_back = head.relays.contains(&(hop.tail as usize));
+        }
+    }
+
+    /// Cuts off a node that `dies`, or else loses its feeds, and reaches what hangs on it again. Returns those relays.
+    fn cut_off(&mut self, failed: Vertex, dies: bool) -> Vec<Vertex> {
+        let (graph, mut below, mut next) = (self.graph, vec![failed], 0);
+        self.nodes[failed].state = if dies { State::Dead } else { State::CutOff(0) };
+        while let Some(&relay) = below.get(next) {
+            self.nodes[relay].reached = NOWHERE;
+            let is_new = |child: &&Vertex| {
+                mem::replace(&mut self.nodes[**child].state, State::CutOff(0)) == State::Unaffected
+            };
+            below.extend(self.families[relay].relays.iter().filter(|&&child| child != failed).filter(is_new));
+            next += 1;
+        }
+        for &vertex in &below {
+            for &way in &graph.inbound[vertex] {
+                let Hop { tail, is_free, .. } = self.hops[way];
+                if self.nodes[tail as usize].state == State::Unaffected && (vertex != failed || is_free) {
+                    self.relax(way);
+                }
+            }
+        }
+        while let Some(Reverse((_, way))) = self.open.pop() {
+            let head = self.hops[way as usize].head as usize;
+            if self.nodes[head].state == State::CutOff(way) {
+                self.nodes[head].state = State::ReachedBy(way);
+                graph.onward[head].iter().for_each(|&way| self.relax(way));
+            }
+        }
+        below
+    }
+
+    fn relax(&mut self, way: WayId) {
+        let (head, way) = (self.hops[way].head as usize, way as u32);
+        if let State::CutOff(best) = self.nodes[head].state
+            && let Some(at) =
+                self.over(way as usize).filter(|&at| (at, way) < (self.nodes[head].reached, best))
+        {
+            (self.nodes[head].reached, self.nodes[head].state) = (at, State::CutOff(way));
+            self.open.push(Reverse((at, way)));
+        }
+    }
+
+    fn restore(&mut self, below: Vec<Vertex>) {
+        for vertex in below {
+            let node = &mut self.nodes[vertex];
+            (node.reached, node.state) = (node.usual, State::Unaffected);
+        }
+    }
+
+    /// When and by which way a node that was cut off is reached again.
+    fn detour_to(&self, vertex: Vertex) -> Option<(Length, WayId)> {
+        let Node { reached, state: State::ReachedBy(way), .. } = self.nodes[vertex] else { return None };
+        Some((reached, way as usize))
     }
 
     /// Lays the detours for when a node `dies`, or else loses its feeds. Returns its children that get none.
     fn go_round(&mut self, failed: Vertex, dies: bool) -> Vec<Vertex> {
-        let (mut below, mut next) = (vec![failed], 0);
-        self.nodes[failed].cut_off = Some((NOWHERE, 0));
-        while let Some(&relay) = below.get(next) {
-            for at in 0..self.nodes[relay].relays.len() {
-                let child = self.nodes[relay].relays[at];
-                below.extend(self.nodes[child].cut_off.replace((NOWHERE, 0)).is_none().then_some(child));
-            }
-            next += 1;
-        }
-        let is_open = |search: &Self, way: WayId| {
-            search.graph.ways[way].head != failed || !dies && search.ways[way].0 == Use::Free
-        };
-        below.iter().for_each(|&vertex| self.is_below[vertex] = true);
-        let entries = below.iter().flat_map(|&vertex| &self.inward[vertex]);
-        let entries = entries.filter(|&&(_, tail)| !self.is_below[tail]).map(|(way, _)| way);
-        let mut open = BinaryHeap::from_iter(entries.filter_map(|&way| self.over(way)).map(Reverse));
-        while let Some(Reverse((at, way))) = open.pop() {
-            let head = self.graph.ways[way].head;
-            if self.nodes[head].reached() == NOWHERE && is_open(self, way) {
-                self.nodes[head].cut_off = Some((at, way));
-                let waits =
-                    |way: &&WayId| self.nodes[self.graph.ways[**way].head].cut_off == Some((NOWHERE, 0));
-                let onward = self.onward[head].iter().filter(waits);
-                open.extend(onward.filter_map(|&way| self.over(way)).map(Reverse));
+        let below = self.cut_off(failed, dies);
+        let mut ends = Vec::with_capacity(below.len());
+        for &relay in below.iter().filter(|&&at| self.nodes[at].is_planned) {
+            match self.detour_to(relay) {
+                Some(end) => ends.push(end),
+                None => {
+                    ends.extend(self.families[relay].receivers.iter().filter_map(|&at| self.best_uplink(at)))
+                }
             }
         }
-
-        let (mut ends, mut stranded) = (Vec::new(), Vec::new());
-        for node in below.iter().map(|&at| &self.nodes[at]).filter(|node| node.post.planned.is_some()) {
-            match node.cut_off {
-                Some((at, way)) if at < NOWHERE => ends.push((at, way)),
-                _ => ends.extend(node.receivers.iter().filter_map(|&receiver| self.best_uplink(receiver))),
-            }
-        }
-        let relays = self.nodes[failed].relays.iter().map(|&at| (at, &self.nodes[at]));
-        stranded.extend(
-            relays
-                .filter(|(_, node)| node.post.planned.is_some() && node.reached() == NOWHERE)
-                .map(|it| it.0),
-        );
+        let relays = self.families[failed].relays.iter().copied();
+        let stranded =
+            relays.filter(|&at| self.nodes[at].is_planned && self.nodes[at].reached == NOWHERE).collect();
         for (at, way) in ends {
             self.longest = self.longest.max(if at < DOUBTFUL { at } else { 0 });
             self.lay(way);
         }
-        below
-            .into_iter()
-            .for_each(|vertex| (self.nodes[vertex].cut_off, self.is_below[vertex]) = (None, false));
+        self.restore(below);
         stranded
     }
 
-    fn best_uplink(&self, receiver: Vertex) -> Option<(Length, WayId)> {
-        self.graph.inbound[receiver].iter().filter_map(|&way| self.over(way)).min()
+    /// Gives receivers' standbys detours of their own, among the relays that carry the stream anyway. One that hung on
+    /// the failed relay too could not make up for what loss then takes from a usual feed.
+    fn cover_standbys(&mut self) {
+        let graph = self.graph;
+        self.hops.iter_mut().for_each(|hop| hop.is_free &= self.nodes[hop.tail as usize].carries);
+        let uplinks =
+            self.hops.iter().filter(|hop| hop.is_dormant && graph.roles[hop.head as usize] != Role::Relay);
+        let mut open =
+            Vec::from_iter(uplinks.map(|hop| hop.tail as usize).filter(|&at| !self.nodes[at].is_planned));
+        let [mut is_standby, mut is_above] = [(); 2].map(|()| vec![false; self.nodes.len()]);
+        open.iter().for_each(|&at| is_standby[at] = true);
+        while let Some(child) = open.pop() {
+            let tails = graph.inbound[child].iter().map(|&way| self.hops[way].tail as usize);
+            let parents = tails
+                .filter(|&at| graph.roles[at] == Role::Relay && self.families[at].relays.contains(&child));
+            open.extend(parents.filter(|&at| !mem::replace(&mut is_above[at], true)));
+        }
+        for relay in
+            Vec::from_iter((0..self.nodes.len()).filter(|&at| is_above[at] && self.nodes[at].is_planned))
+        {
+            let below = self.cut_off(relay, true);
+            let ends = Vec::from_iter(
+                below.iter().filter(|&&at| is_standby[at]).filter_map(|&at| self.detour_to(at)),
+            );
+            ends.into_iter().filter(|&(at, _)| at < DOUBTFUL).for_each(|(_, way)| self.lay(way));
+            self.restore(below);
+        }
     }
 
-    fn is_feed(&self, way: WayId) -> bool {
-        self.ways[way].0 == Use::Whole || self.nodes[self.graph.ways[way].head].feed == Some(way)
+    fn best_uplink(&self, receiver: Vertex) -> Option<(Length, WayId)> {
+        self.graph.inbound[receiver].iter().filter_map(|&way| Some((self.over(way)?, way))).min()
     }
 
     /// When a flight would have crossed a way, if it can.
-    fn over(&self, way: WayId) -> Option<(Length, WayId)> {
-        let ends = &self.graph.ways[way];
-        let (tail, head) = (&self.nodes[ends.tail], &self.nodes[ends.head]);
-        let mut at = tail.reached().checked_add(self.ways[way].1)? + if tail.carries { 0 } else { ADDING };
-        if !self.is_feed(way) {
-            // Only the first hop of a detour waits, and a flight that runs against the tree needs no call either.
-            let waking = match tail.cut_off {
-                None => WAKING + 2 * self.ways[way].1,
-                Some((_, by))
-                    if head.relays.contains(&ends.tail)
-                        && tail.relays.contains(&self.graph.ways[by].tail) =>
-                {
-                    0
-                }
-                Some(_) => 2 * self.ways[way].1,
-            };
-            at += self.is_free(way).then_some(waking + if self.dormant[way] { 0 } else { ADDING })?;
+    fn over(&self, way: WayId) -> Option<Length> {
+        let hop = &self.hops[way];
+        let tail = &self.nodes[hop.tail as usize];
+        let at = tail.reached.checked_add(hop.length)? + if tail.carries { 0 } else { ADDING };
+        if hop.is_feed {
+            return Some(at);
         }
-        Some((at, way))
+        // Only the first hop of a detour waits, and a flight that runs against the tree needs no call either.
+        let waking = match tail.state {
+            State::Unaffected => WAKING + 2 * hop.length,
+            State::ReachedBy(by) if hop.runs_back && self.hops[by as usize].runs_back => 0,
+            _ => 2 * hop.length,
+        };
+        hop.is_free.then_some(at + waking + if hop.is_dormant { 0 } else { ADDING })
     }
 
     /// Lays the path that ends with a way, back to where it meets one that is laid.
     fn lay(&mut self, last: WayId) {
         let mut next = Some(last);
         while let Some(way) = next {
-            self.dormant[way] = !self.is_feed(way);
-            let mut tail = self.graph.ways[way].tail;
-            next = self.nodes[tail].cut_off.take().map(|(_, way)| way);
-            while let (false, Some(feed)) =
-                (mem::replace(&mut self.nodes[tail].carries, true), self.nodes[tail].feed)
+            self.hops[way].is_dormant = !self.hops[way].is_feed;
+            let mut tail = self.hops[way].tail as usize;
+            next = self.detour_to(tail).map(|(_, way)| way);
+            self.nodes[tail].state = State::Unaffected;
+            while !mem::replace(&mut self.nodes[tail].carries, true)
+                && let Some(feed) = self.families[tail].feed
             {
-                tail = self.graph.ways[feed].tail;
+                tail = self.hops[feed].tail as usize;
             }
         }
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{ground::Ground, search::Found};
-use crate::graph::{Vertex, WayId};
+use crate::graph::{Graph, Vertex, WayId};
 
 /// An index into [`Legs::all`].
 pub type LegId = usize;
@@ -56,7 +56,7 @@ pub struct Legs {
     /// For each way, its legs.
     over: Vec<Vec<LegId>>,
     /// The last leg of the trunk to each relay that has one.
-    trunks: BTreeMap<Vertex, LegId>,
+    trunks: Vec<Option<LegId>>,
 }
 
 /// Part of a flow as it enters a node: by which leg, unless the node is the source, and how much.
@@ -66,8 +66,13 @@ type Arrival = (Option<LegId>, usize);
 type Changes = BTreeMap<LegId, (usize, Vec<LegId>, usize)>;
 
 impl Legs {
-    pub fn new(ways: usize) -> Self {
-        Self { all: Vec::new(), receivers: Vec::new(), over: vec![Vec::new(); ways], trunks: BTreeMap::new() }
+    pub fn new(graph: &Graph) -> Self {
+        Self {
+            all: Vec::new(),
+            receivers: Vec::new(),
+            over: vec![Vec::new(); graph.ways.len()],
+            trunks: vec![None; graph.nodes.len()],
+        }
     }
 
     /// What a way's legs carry together.
@@ -78,7 +83,9 @@ impl Legs {
     /// Lets later flows start from the leg over a way, if that is the only one and has rank n. Says whether it is.
     pub fn extend_trunk(&mut self, ground: &Ground, way: WayId) -> bool {
         let is_whole = matches!(self.over[way][..], [leg] if self.all[leg].flow == ground.tariff.n);
-        self.trunks.extend(is_whole.then(|| (ground.graph.ways[way].head, self.over[way][0])));
+        if is_whole {
+            self.trunks[ground.graph.ways[way].head] = Some(self.over[way][0]);
+        }
         is_whole
     }
 
@@ -100,10 +107,10 @@ impl Legs {
         outcome
     }
 
-    /// Adds a receiver's whole flow, over one idle way from the end of a trunk.
+    /// Adds a whole flow, over one idle way from the source or the end of a trunk.
     pub fn lay_from_trunk(&mut self, ground: &Ground, way: WayId) {
         let (ends, flow) = (&ground.graph.ways[way], ground.tariff.n);
-        let (inputs, users) = (vec![self.trunks[&ends.tail]], vec![(self.receivers.len(), flow)]);
+        let (inputs, users) = (Vec::from_iter(self.trunks[ends.tail]), vec![(self.receivers.len(), flow)]);
         self.over[way].push(self.all.len());
         self.all.push(Leg { way, flow, inputs, users, frozen: false });
         self.receivers.push(ends.head);
@@ -120,7 +127,7 @@ impl Legs {
         let mut ready = Vec::new();
         for &start in flow.trunks.iter().chain([&ground.source]) {
             let (awaited, arrivals, _) = nodes.entry(start).or_default();
-            arrivals.push((self.trunks.get(&start).copied(), usize::MAX));
+            arrivals.push((self.trunks[start], usize::MAX));
             ready.extend((*awaited == 0).then_some(start));
         }
         while let Some((_, mut arrivals, departures)) = ready.pop().and_then(|vertex| nodes.remove(&vertex)) {

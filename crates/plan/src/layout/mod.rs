@@ -11,6 +11,7 @@ mod search;
 mod slices;
 mod stages;
 mod standby;
+mod tree;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +25,7 @@ pub use self::{
     relief::relieve,
     search::{Ask, Search},
     standby::Standbys,
+    tree::Tree,
 };
 use self::{
     legs::Legs,

@@ -44,7 +44,7 @@ pub struct Router<'a> {
 impl<'a> Router<'a> {
     /// A router for first flows, which are the shortest.
     pub fn shortest(ground: &'a Ground<'a>) -> Self {
-        Self { ground, search: Search::new(ground, |_| 1), legs: Legs::new(ground.graph.ways.len()) }
+        Self { ground, search: Search::new(ground, |_| 1), legs: Legs::new(ground.graph) }
     }
 
     /// A router for second paths, which go some way round to use legs that exist.

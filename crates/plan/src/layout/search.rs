@@ -88,6 +88,35 @@ pub struct Found {
     pub cut: Vec<WayId>,
 }
 
+/// What a way counts in a search.
+pub struct Price {
+    length: i64,
+    /// Its length, with whatever speaks against it.
+    pub cost: i64,
+    /// What each child that its tail has adds to that, unless the way is laid.
+    pub crowding: i64,
+}
+
+impl Price {
+    pub fn of(Ground { graph, footings, tariff, .. }: &Ground, way: WayId) -> Self {
+        let (way, footing) = (&graph.ways[way], &footings[way]);
+        let length =
+            LENGTH * (way.delay.as_micros() as i64 / 10 + HOP + SPARE * footing.spares as i64).min(LONGEST);
+        let length = if footing.widest == tariff.n { length } else { NARROW * length };
+        let crowding = match graph.roles[way.head] {
+            _ if way.capacity.is_finite() => 0,
+            // A relay can take later children off its parent's hands.
+            Role::Relay => length / CROWDING / 2,
+            _ => length / CROWDING,
+        };
+        Self {
+            length,
+            cost: length + penalty(footing.standing) + if footing.aside { ASIDE } else { 0 },
+            crowding,
+        }
+    }
+}
+
 /// What searches read of a way, close together.
 #[derive(Clone, Copy)]
 struct Width {
@@ -111,22 +140,11 @@ impl<'a> Search<'a> {
     pub fn new(ground: &'a Ground<'a>, fresh: impl Fn(i64) -> i64) -> Self {
         let (graph, n) = (ground.graph, ground.tariff.n);
         let (mut edges, mut widths) = (Vec::new(), Vec::new());
-        for (way, footing) in graph.ways.iter().zip(&ground.footings) {
-            let (wide, spares) = (footing.widest == n, footing.spares);
-            let length =
-                LENGTH * ((way.delay.as_micros() / 10) as i64 + HOP + SPARE * spares as i64).min(LONGEST);
-            let length = if wide { length } else { NARROW * length };
-            let fresh = fresh(length);
-            let laid = length + penalty(footing.standing) + if footing.aside { ASIDE } else { 0 };
-            let costs = [laid, laid + fresh, laid + fresh + SHARED];
+        for (at, (way, footing)) in graph.ways.iter().zip(&ground.footings).enumerate() {
+            let Price { length, cost, crowding } = Price::of(ground, at);
+            let costs = [cost, cost + fresh(length), cost + fresh(length) + SHARED];
             edges.extend(costs.map(|cost| Edge { tail: exit(way.tail), head: entry(way.head), cost }));
-            let widest = if wide { usize::MAX } else { footing.widest };
-            let crowding = match graph.roles[way.head] {
-                _ if way.capacity.is_finite() => 0,
-                // A relay can take later children off its parent's hands.
-                Role::Relay => length / CROWDING / 2,
-                _ => length / CROWDING,
-            };
+            let widest = if footing.widest == n { usize::MAX } else { footing.widest };
             widths.push(Width { standing: footing.standing, widest, laid: 0, crowding });
         }
         for vertex in 0..graph.nodes.len() {

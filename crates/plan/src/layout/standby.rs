@@ -58,12 +58,12 @@ impl Standbys<'_> {
         for sink in &layout.sinks {
             let uplinks =
                 || graph.vertex(sink.node).into_iter().flat_map(|at| graph.inbound[at].iter().copied());
-            if !uplinks().any(|way| dormant.contains(&way)) {
+            if !uplinks().any(|way| dormant[way]) {
                 let unused = uplinks().filter(|&way| ways[way].0 == Use::Closed && gives(way).is_some());
-                dormant.extend(self.in_parts(&sink.feeds, unused));
+                self.in_parts(&sink.feeds, unused).into_iter().for_each(|way| dormant[way] = true);
             }
         }
-        for way in dormant {
+        for way in (0..dormant.len()).filter(|&way| dormant[way]) {
             let (head, Some(parent)) = (graph.ways[way].head, gives(way)) else { continue };
             let feed = self.feed(way, parent, (self.room(way), self.dormant_carriage(way)), layout);
             match (stages[head], layout.sinks.binary_search_by_key(&graph.nodes[head], |sink| sink.node)) {

@@ -109,3 +109,17 @@ fn a_third_narrow_uplink_stands_by_for_either_of_the_two_in_use() {
     assert_eq!(dormant(&mesh, only(&planning)).len(), 1);
     assert!(fullest(&mesh, &planning.plans) <= 0.9);
 }
+
+#[test]
+fn a_standby_has_a_detour_round_the_relay_that_it_shares_with_the_usual_way() {
+    let mut sample = Sample::new().stream("s", &["a1", "a2"]);
+    sample
+        .draft
+        .links
+        .iter_mut()
+        .filter(|link| link.ends.contains(&"a2".into()))
+        .for_each(|link| link.delay_ms += 1.0);
+    let sample = ["b1", "b2"].iter().fold(sample, |sample, b| sample.link("a1", b).link("a2", b));
+    let mesh = sample.receiver("x", &["b1", "b2"]).mesh();
+    assert_eq!(dormant(&mesh, only(&plan(&mesh))), ["a2>b1", "a2>b2", "b1>a1", "b2>x"]);
+}

@@ -1,10 +1,10 @@
 //! The full grid. With `--release` and `--nocapture`, this prints how long planning takes.
 
-use std::time::Instant;
+use std::{iter::successors, time::Instant};
 
 use petgraph::{algo::dijkstra, graphmap::UnGraphMap};
 use rankcast_plan::{
-    Conditions, Planner,
+    Conditions, Feed, Plan, Planner,
     generate::{Counts, generate},
 };
 use rankcast_topology::{Format, PlanKind, Sample, StreamId, Verified};
@@ -108,6 +108,29 @@ fn a_plan_after_one_fault_on_ten_times_the_grid() {
             });
             times.sort_unstable();
             println!("{}, a relay {fault}: {:.1?}, and {:.1?} at most", stream.name, times[4], times[8]);
+        }
+    }
+}
+
+#[test]
+fn a_relays_death_moves_only_those_that_hung_on_it_and_leaves_them_a_sound_plan() {
+    let mesh = generated((1, 40, 120), 3).mesh();
+    let (planner, source) = (Planner::new(&mesh), mesh.node_named("source1").unwrap());
+    let path = |plan: &Plan, receiver| {
+        let parent = |feeds: &[Feed]| Some(&plan.stages[usize::from(feeds.first()?.parent)]);
+        let stages = successors(parent(&plan.sink(receiver).unwrap().feeds), |stage| parent(&stage.feeds));
+        Vec::from_iter(stages.map(|stage| stage.node))
+    };
+    let healthy = planner.plan(StreamId(0), source, &Conditions::default()).plans.remove(0);
+    for dead in (1..=40).map(|number| mesh.node_named(&format!("relay{number}")).unwrap()) {
+        let down = mesh.neighbours(dead).iter().flat_map(|far| [(far.link, far.node), (far.link, dead)]);
+        let planning =
+            planner.plan(StreamId(0), source, &Conditions { down: down.collect(), ..Conditions::default() });
+        assert_sound(&mesh, &planning);
+        for receiver in healthy.sinks.iter().map(|sink| sink.node) {
+            let [before, after] = [&healthy, &planning.plans[0]].map(|plan| path(plan, receiver));
+            assert!(before == after || before.contains(&dead));
+            assert_eq!(after.contains(&dead), planning.unserved.iter().any(|it| it.receiver == receiver));
         }
     }
 }
