@@ -194,7 +194,7 @@ impl Session for Sharing {
     }
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
-        self.tls.transport_parameters()
+        Ok(self.tls.transport_parameters()?.map(super::transport::with_prompt_acks))
     }
 
     fn is_valid_retry(&self, id: &ConnectionId, header: &[u8], payload: &[u8]) -> bool {

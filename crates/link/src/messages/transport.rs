@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig};
+use quinn_proto::{
+    AckFrequencyConfig, MtuDiscoveryConfig, Side, TransportConfig, transport_parameters::TransportParameters,
+};
 
 use super::{
     FIRST_STREAMS,
@@ -13,12 +15,24 @@ use crate::{Gate, Terms};
 
 /// A search takes about ten probes, which is little even for a slow link at one search a minute.
 const REDISCOVERY: Duration = Duration::from_secs(60);
+const ACK_DELAY_MS: u8 = 1;
+/// The id of `max_ack_delay` (RFC 9000, section 18.2).
+const MAX_ACK_DELAY: u8 = 0x0b;
+
+/// A neighbour's parameters, as if it had promised the delay that [`config`] asks for. `quinn-proto` 0.11 never sends that
+/// request again if it is lost, and each later loss of a lone packet would cost that session twice the default of 25 ms.
+pub(super) fn with_prompt_acks(parameters: TransportParameters) -> TransportParameters {
+    let mut bytes = vec![MAX_ACK_DELAY, 1, ACK_DELAY_MS];
+    parameters.write(&mut bytes);
+    TransportParameters::read(Side::Client, &mut &bytes[..]).unwrap_or(parameters)
+}
 
 pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
     // Acknowledging at once keeps the probe timeout, which recovers a lost last packet, near one
     // round trip. Receive offload still makes that one acknowledgement for each batch.
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(0_u32.into()).max_ack_delay(Some(Duration::from_millis(1)));
+    acks.ack_eliciting_threshold(0_u32.into())
+        .max_ack_delay(Some(Duration::from_millis(ACK_DELAY_MS.into())));
     // When full datagrams keep getting lost, QUIC falls back to 1,200 B. It must, since the topology that corrects a
     // wrong MTU comes this way. Discovery then takes it back up, and sends nothing while it is at the declared size.
     let mut discovery = MtuDiscoveryConfig::default();

@@ -203,3 +203,23 @@ fn a_spell_of_bursty_loss_does_not_shrink_datagrams_for_good() {
     pair.run(ms(130_000));
     assert_eq!(usual_datagram(&mut pair), full);
 }
+
+#[test]
+fn a_lone_message_that_is_lost_comes_soon_whatever_its_session_lost_at_the_start() {
+    for seed in 0..20 {
+        let mut pair = Pair::new(|_| {});
+        (pair.random, pair.loss) = (rand::SeedableRng::seed_from_u64(seed), [0.3; 2]);
+        pair.run(ms(100));
+        pair.loss = [0.0; 2];
+        for _ in 0..100 {
+            pair.send(0, LANE, Topic::Receipt, "early");
+            pair.run(ms(50));
+        }
+        pair.loss[0] = 1.0;
+        pair.send(0, LANE, Topic::Receipt, "lost");
+        pair.run(ms(1));
+        pair.loss[0] = 0.0;
+        pair.run(ms(20));
+        assert_eq!(pair.ends[1].messages.last().unwrap().3, "lost", "seed {seed}");
+    }
+}
