@@ -26,6 +26,8 @@ const RECEIVERS_IN_A_STEP: u64 = 100;
 /// On a busy stream, a receiver near the writer pauses for up to twice as long: as far as that and its round trip stay
 /// within this time, which is less than the furthest of the whole grid take.
 const PAUSE_AND_TRIP: Duration = Duration::from_millis(60);
+/// The furthest receivers decide when all have confirmed. So a large mesh makes them pause this many times less.
+const FAR_HASTE: u64 = 3;
 /// How many letters may follow each other with no pause, after a quiet time.
 const BURST: u64 = 3;
 /// The letters of the longest patience, at the most that are sent.
@@ -150,7 +152,9 @@ impl Session {
         } else {
             let slack =
                 (PAUSE_AND_TRIP.saturating_sub(round.round_trip).as_secs_f64() * STEPS_A_SECOND) as u64;
-            let least = (self.shares.receivers / RECEIVERS_IN_A_STEP)
+            let crowd = self.shares.receivers / RECEIVERS_IN_A_STEP;
+            let least = slack
+                .clamp(crowd / FAR_HASTE, crowd)
                 .clamp(self.shares.least_steps(STEPS_A_SECOND), MOST_STEPS);
             let steps = arrivals.clamp(least, slack.clamp(MOST_STEPS, 2 * MOST_STEPS));
             self.receipts.charge(out.now, cost * steps);
