@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rankcast_client::{Kind, Start, Subscriber};
+
 use crate::grid::{Grid, eventually, noise};
 
 fn listing(grid: &Grid) -> Vec<String> {
@@ -57,4 +59,18 @@ fn a_consumer_that_replies_to_commands_leaves_a_files_confirmation_alone() {
     grid.ok("subscribe receiver-1 --consumer echo --from oldest --exec cat --reply --count 1");
     let _receiving = grid.spawn("file receive receiver-1 in");
     assert!(sender.wait().success());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: another consumer's reply")]
+async fn a_program_that_replies_to_every_batch_leaves_a_files_confirmation_alone() {
+    let grid = Grid::running();
+    grid.write("relay.set", "x");
+    let mut sender = grid.spawn("file send source-1 relay.set --wait receiver-1");
+    let mut echo =
+        Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("echo");
+    while !matches!(echo.next().await.unwrap().kind, Kind::Batch(_)) {}
+    _ = echo.consumer().unwrap().reply("north", 1, "done".into()).await;
+    let _receiving = grid.spawn("file receive receiver-1 in");
+    assert!(sender.wait().success(), "known bug: another consumer's reply stands for the file's");
 }
