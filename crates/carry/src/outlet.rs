@@ -57,6 +57,7 @@ impl Emitted {
 pub struct Outlet {
     pub node: NodeId,
     pub key: SecretKey,
+    pub former_key: Option<SecretKey>,
     pub muted: Muted,
     pub retained: Retained,
     pub offers: Offers,
@@ -72,6 +73,7 @@ impl Outlet {
         Self {
             node: identity.node,
             key: identity.key.clone(),
+            former_key: None,
             muted: Muted::default(),
             retained: Retained::default(),
             offers: Offers::default(),

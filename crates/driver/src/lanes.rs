@@ -39,7 +39,7 @@ impl<O: Clone> Worker<O> {
         }
     }
 
-    /// Most machines hold their key for life, so a new key starts their lanes afresh.
+    /// Some machines hold their key for life, so a new key starts their lanes afresh.
     pub fn adopt(&mut self, mesh: Mesh, key: SecretKey, host: &mut dyn Host<O>) {
         let rekeyed = key.public() != self.identity.key.public();
         let wanted = lanes(&mesh, self.identity.node);

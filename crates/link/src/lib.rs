@@ -14,6 +14,7 @@ mod link;
 mod liveness;
 mod messages;
 mod pacer;
+mod rekey;
 mod terms;
 
 pub use caller::unlabel;

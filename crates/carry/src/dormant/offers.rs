@@ -23,13 +23,14 @@ const RELAPSE: Duration = Feed::GRACE.saturating_mul(4);
 pub const LONGEST_STATE: Duration = Duration::from_millis(500);
 /// A muted feed's samples take a quarter of a light stream, and under a hundredth of one at the full rate.
 const BETWEEN_SAMPLES: u8 = 3;
-const SAMPLE_BYTES_A_SECOND: f64 = 1e6;
+const SAMPLE_BYTES_A_SECOND: f64 = 4e5;
 
 #[derive(Debug, Default)]
 pub struct Offers {
     /// The parked flights that have been called for, which the relay must now mix and [offer](Offers::offer).
     pub to_unpark: Vec<Seq>,
     children: BTreeMap<LinkId, Child>,
+    called_until: Time,
 }
 
 #[derive(Debug, Default)]
@@ -132,7 +133,7 @@ impl Offers {
         }
         let is_urgent = need != Need::Unlikely && kept.sent.0 == 0;
         child.kept.push_back(kept);
-        // The child waits this long in any case, so that flights can share a notice at no cost in time.
+        // Flights share a notice for no longer than the plan lets a child wait.
         if is_urgent || now >= child.told + Feed::GRACE {
             child.tell(link, out);
         } else {
@@ -154,6 +155,7 @@ impl Offers {
                 child.state = child.state.after_call(now);
             }
             for kept in child.kept.iter_mut().filter(|kept| kept.end == end) {
+                self.called_until = now + LONGEST_STATE;
                 let (times, last) = kept.sent;
                 if times == 0 || times <= round.min(ROUNDS - 1) && now.since(last) >= Feed::GRACE {
                     kept.send(link, out);
@@ -161,6 +163,11 @@ impl Offers {
                 self.to_unpark.extend(kept.parcel.is_none().then_some(end));
             }
         }
+    }
+
+    /// Whether a child has lately called for a flight that it was offered.
+    pub fn is_called(&self, now: Time) -> bool {
+        now < self.called_until
     }
 
     /// Takes a child's word that its usual feed comes too late to be of use.

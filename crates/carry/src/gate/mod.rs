@@ -20,7 +20,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, StreamId};
+use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, era_of, era_start};
 
 pub use self::window::FlightId;
@@ -111,6 +111,8 @@ pub struct Gate {
     window: Window,
     inboxes: BTreeMap<LinkId, Box<Inbox>>,
     pub down: BTreeSet<LinkId>,
+    /// The keys that far ends had earlier in their present sessions.
+    former_keys: BTreeSet<(LinkId, PublicKey)>,
     committed: Option<Seq>,
     lateness: Lateness,
 }
@@ -126,9 +128,19 @@ impl Gate {
             window: Window::default(),
             inboxes: BTreeMap::new(),
             down: BTreeSet::new(),
+            former_keys: BTreeSet::new(),
             committed: None,
             lateness: Lateness::default(),
         }
+    }
+
+    /// Moves to a newer topology. A link that stays up has proved any new key that this gives its far end.
+    pub fn set_mesh(&mut self, mesh: Mesh) {
+        let before = std::mem::replace(&mut self.mesh, mesh);
+        let rekeyed =
+            before.neighbours(self.node).iter().filter(|far| before.key(far.node) != self.mesh.key(far.node));
+        self.former_keys.extend(rekeyed.filter_map(|far| Some((far.link, before.key(far.node)?))));
+        self.former_keys.retain(|&(_, key)| !self.mesh.is_revoked(key));
     }
 
     pub fn add_plan(&mut self, plan: BoundPlan, out: &mut Outbox) -> Passed {
@@ -339,8 +351,10 @@ impl Gate {
         out: &mut Outbox,
     ) -> State {
         let place = self.window.get(&header).and_then(|fresh| {
-            // False bytes are held against the key that the plan lists, so that must be the one that sealed them.
-            let sealed = fresh.terms.key(label.stage) == self.mesh.far_key(self.node, link);
+            // False bytes are held against the key that the plan lists, so its holder must have sealed them.
+            let key = fresh.terms.key(label.stage)?;
+            let sealed =
+                Some(key) == self.mesh.far_key(self.node, link) || self.former_keys.contains(&(link, key));
             let feed = feed_of(&fresh.route, link, label).filter(|_| sealed)?;
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
@@ -377,6 +391,7 @@ impl Gate {
 
     /// Notes that a link went down or came up. Its neighbour may have restarted, with new serials.
     pub fn link(&mut self, link: LinkId, up: bool) {
+        self.former_keys.retain(|&(other, _)| other != link);
         if up {
             self.down.remove(&link);
         } else {

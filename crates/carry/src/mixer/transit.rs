@@ -212,7 +212,7 @@ impl Transit {
         relay.tallies.emitted += batches;
         relay.tallies.enough += batches;
         relay.out.count(Counter::Handled, batches);
-        relay.calls.have(end);
+        relay.calls.have(end, relay.out.now);
     }
 
     /// Makes every emission that is due. Parents come first, so one stage's may set off the next.
@@ -238,7 +238,7 @@ impl Transit {
             }
         }
         if self.pools.iter().flatten().all(Option::is_none) && self.vetting.take().is_some() {
-            relay.calls.have(self.terms.header().seqs().end);
+            relay.calls.have(self.terms.header().seqs().end, relay.out.now);
         }
     }
 
@@ -310,8 +310,9 @@ impl Transit {
     ) -> Option<(Emitted, Generations)> {
         let Relay { outlet, decoding, noticed, out, .. } = relay;
         let plan = &self.route.stages[stage];
-        let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
         let (mut drafts, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
+        let mut keys = [&outlet.key].into_iter().chain(&outlet.former_key);
+        let mut emitter = keys.find_map(|key| Emitter::new(&self.terms, plan.id, key))?;
         for generation in generations.iter() {
             let Some(pool) = &mut self.pools[stage][usize::from(generation)] else { continue };
             let decoded =

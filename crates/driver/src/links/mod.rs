@@ -30,6 +30,7 @@ pub(crate) struct Links<O> {
     /// For the true route of each neighbour that dials out, the one with its stand-in.
     callers: BTreeMap<Route, Route>,
     dismissals: dismissals::Dismissals,
+    pending: Option<change::Pending>,
     buffer: Vec<u8>,
     beat_at: Time,
     report_at: Time,
@@ -53,11 +54,27 @@ impl<O: Clone> Links<O> {
     pub fn new(identity: &Identity, known: &[u8]) -> Self {
         let (slots, routes, callers, dismissals, buffer, beat_at, report_at) = Default::default();
         let known = Known::new(identity.node, &identity.mesh, known);
-        Self { known, slots, routes, callers, dismissals, buffer, beat_at, report_at, retry_at: Time::NEVER }
+        Self {
+            known,
+            slots,
+            routes,
+            callers,
+            dismissals,
+            buffer,
+            beat_at,
+            report_at,
+            pending: None,
+            retry_at: Time::NEVER,
+        }
     }
 
     pub fn deadline(&self) -> Time {
-        self.slots.values().map(|slot| slot.due).fold(self.beat_at.min(self.rewire_at()), Time::min)
+        let adopt_at = self.pending.as_ref().map(|pending| pending.until);
+        self.slots
+            .values()
+            .map(|slot| slot.due)
+            .chain(adopt_at)
+            .fold(self.beat_at.min(self.rewire_at()), Time::min)
     }
 
     fn rewire_at(&self) -> Time {
@@ -129,7 +146,7 @@ impl<O: Clone> Links<O> {
 
     pub fn take(&mut self, mail: LinkMail, local: &mut Worker<O>, host: &mut dyn Host<O>) {
         match mail {
-            LinkMail::Topology(mesh, key) => self.adopt(mesh, key, local, host),
+            LinkMail::Topology(mesh, key) => self.prepare(mesh, key, local, host),
             LinkMail::Send(message) => self.send(message, host),
             LinkMail::Busy(link) => drop(self.slots.entry(link).and_modify(|slot| slot.due = host.now())),
             LinkMail::Unclaimed(datagrams) => self.sort(*datagrams, local, host),
@@ -172,6 +189,7 @@ impl<O: Clone> Links<O> {
             advanced.push(id);
         }
         advanced.into_iter().for_each(|link| self.dispatch(link, local, host));
+        self.adopt_if_ready(local, host);
         if self.rewire_at() <= now {
             self.rewire(local, host);
         }

@@ -95,6 +95,7 @@ impl Relay {
         match input {
             Input::Link { link, up: true } => _ = self.up.insert(*link),
             Input::Link { link, up: false } => _ = self.up.remove(link),
+            Input::Key(key) => self.me.key = (**key).clone(),
             Input::Topology(mesh) => self.me.mesh = mesh.clone(),
             Input::Message { topic: Topic::Plan, bytes, .. } => {
                 let held = |hash| self.plans.iter().find(|held| held.0 == hash).map(|held| held.1.clone());

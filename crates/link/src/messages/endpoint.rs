@@ -10,7 +10,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionId, DatagramEvent, EndpointConfig, EndpointEvent, Event,
-    Incoming, ServerConfig, TransportErrorCode,
+    Incoming, ServerConfig, TransportConfig, TransportErrorCode,
 };
 
 use super::{
@@ -45,6 +45,7 @@ pub(crate) struct Endpoint {
     quic: quinn_proto::Endpoint,
     far: SocketAddr,
     keys: Arc<LinkKeys>,
+    transport: Arc<TransportConfig>,
     /// For the end that dials: its settings, and the name that it asks for.
     dialer: Option<(ClientConfig, String)>,
     attempts: Vec<Connection>,
@@ -72,22 +73,12 @@ impl Endpoint {
         config.grease_quic_bit(false).rng_seed(Some(seed));
         config.cid_generator(|| Box::new(MarkedIds));
         config.max_udp_payload_size(terms.max_datagram as u16).expect("a topology's MTUs are at least 1280");
-        let (transport, shown) = (transport::config(terms, gate), LinkKeys::new(keys));
-        let dialer = terms.dials.then(|| {
-            let mut client = ClientConfig::new(Arc::new(Numbered(tls::client(terms, shown.clone()).into())));
-            client.transport_config(transport.clone());
-            (client, tls::hint(&terms.peer))
-        });
-        let server = (!terms.dials).then(|| {
-            let mut server = ServerConfig::with_crypto(Arc::new(Numbered(tls::server(terms, keys).into())));
-            server.migration(false).transport_config(transport);
-            Arc::new(server)
-        });
-        Self {
-            quic: quinn_proto::Endpoint::new(Arc::new(config), server, true, None),
+        let mut endpoint = Self {
+            quic: quinn_proto::Endpoint::new(Arc::new(config), None, true, None),
             far: terms.far,
-            keys: shown,
-            dialer,
+            keys: LinkKeys::new(keys),
+            transport: transport::config(terms, gate),
+            dialer: None,
             attempts: Vec::new(),
             next_attempt: None,
             next_retry: None,
@@ -100,6 +91,24 @@ impl Endpoint {
             // A packet that comes early pins its allocation, so only a trusted neighbour's share one.
             inbox_bytes: if terms.carries_log { MAX_BATCH_BYTES } else { 0 },
             refusal: None,
+        };
+        endpoint.pin(terms);
+        endpoint
+    }
+
+    /// From now on, only a handshake with the key in these terms can finish.
+    pub(crate) fn pin(&mut self, terms: &Terms) {
+        self.abandon();
+        if terms.dials {
+            let mut client =
+                ClientConfig::new(Arc::new(Numbered(tls::client(terms, self.keys.clone()).into())));
+            client.transport_config(self.transport.clone());
+            self.dialer = Some((client, tls::hint(&terms.peer)));
+        } else {
+            let mut server =
+                ServerConfig::with_crypto(Arc::new(Numbered(tls::server(terms, &self.keys.keys).into())));
+            server.migration(false).transport_config(self.transport.clone());
+            self.quic.set_server_config(Some(Arc::new(server)));
         }
     }
 

@@ -70,7 +70,7 @@ fn place(keys: &[Held], wanted: &[u8]) -> usize {
 /// A node's keys, as one link shows them.
 #[derive(Debug)]
 pub(super) struct LinkKeys {
-    keys: Keyring,
+    pub(super) keys: Keyring,
     /// Which key the neighbour last asked this end for, if it dials. A dialer finishes on the answer that asks.
     asked: Mutex<Vec<u8>>,
 }

@@ -260,6 +260,12 @@ impl Board {
         self.revision += 1;
     }
 
+    /// Drops a node's report, as it has just taken up another key.
+    pub fn forget(&mut self, node: NodeId) {
+        self.held.remove(&node);
+        self.revision += 1;
+    }
+
     /// Every finding that its signer may make.
     pub fn findings<'a>(&'a self, mesh: &'a Mesh) -> impl Iterator<Item = (Direction, &'a Finding)> {
         self.findings_of(mesh, ..)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use rankcast_topology::{Mesh, NodeId, Rejected, Role, StreamId, Verified};
+use rankcast_topology::{Mesh, NodeId, PublicKey, Rejected, Role, StreamId, Verified};
 use rankcast_wire::{Budget, Event, Outbox, State, Time, decode, encode};
 
 use super::progress::Progress;
@@ -13,8 +13,8 @@ const PERIOD: Duration = Duration::from_secs(15 * 60);
 /// What one receiver may add, in bytes a second and at once. That holds its largest word.
 const SHARE: (f64, u64) = (8.0, 128 << 10);
 
-/// A receiver's run, and the state of each of its streams.
-type Condition = (u64, Vec<(StreamId, State)>);
+/// A receiver's key and run, and the state of each of its streams.
+type Condition = (PublicKey, u64, Vec<(StreamId, State)>);
 
 struct Recorded {
     last: Option<(Time, Condition)>,
@@ -32,7 +32,7 @@ impl Recorder {
         let fresh = Recorded { last: None, share: Budget::new(SHARE.0, SHARE.1) };
         let Recorded { last, share } = self.0.entry(progress.node).or_insert(fresh);
         let states = progress.streams.iter().map(|(stream, standing)| (*stream, standing.state));
-        let condition = (progress.number.0, states.collect());
+        let condition = (progress.signed_by(), progress.number.0, states.collect());
         if last.as_ref().is_some_and(|(at, was)| *was == condition && out.now.since(*at) < PERIOD) {
             return;
         }

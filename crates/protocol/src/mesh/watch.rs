@@ -109,6 +109,11 @@ impl Watch {
         }
     }
 
+    /// A suspicion is of two keys, so this node's new one ends those that it has raised.
+    pub fn forgive(&mut self) {
+        self.links.values_mut().for_each(|seen| seen.false_at = None);
+    }
+
     pub fn is_up(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|seen| seen.up)
     }

@@ -9,6 +9,8 @@ use rankcast_plan::{Dealer, Leeway};
 use rankcast_topology::{Mesh, NodeId, Role};
 use rankcast_wire::{Epoch, Time};
 
+use crate::keeps_sessions;
+
 /// A topology crosses the full grid in about half of this. Nodes expect their feeds by the newest plan, and charge a
 /// link that owes one for over twice as long.
 const LEAD: Duration = Duration::from_millis(300);
@@ -53,10 +55,11 @@ impl Changeover {
     }
 }
 
-/// A relay with a new key has no part in the old plan, so whoever hangs on it alone waits. Then the lead has no slack.
-/// A receiver signs nothing under a plan, and follows the old one with any key.
+/// A relay whose sessions end with its key has no part in the old plan, so whoever hangs on it alone waits. Then the lead
+/// has no slack.
 fn lead(old: &Mesh, new: &Mesh) -> Duration {
-    let mut signers = old.nodes.iter().filter(|(_, node)| node.role != Role::Receiver);
-    let is_rekeyed = signers.any(|(&node, _)| new.key(node).is_some_and(|key| Some(key) != old.key(node)));
-    if is_rekeyed { LEAD.min(SPREAD * new.nodes.len() as u32) } else { LEAD }
+    let mut relays = old.nodes.iter().filter(|(_, node)| node.role == Role::Relay);
+    let is_cut = relays
+        .any(|(&id, node)| new.key(id).is_some_and(|key| key != node.key) && !keeps_sessions(old, new, id));
+    if is_cut { LEAD.min(SPREAD * new.nodes.len() as u32) } else { LEAD }
 }

@@ -100,11 +100,6 @@ impl Plans {
         }
     }
 
-    /// The plans that are held, oldest first.
-    pub fn all(&self) -> Vec<BoundPlan> {
-        self.held.iter().rev().cloned().collect()
-    }
-
     /// A held plan.
     pub fn get(&self, hash: Hash) -> Option<&BoundPlan> {
         self.held.iter().find(|held| held.plan.hash() == hash)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankcast_evidence::ProofFile;
-use rankcast_lab::scenario::LieKind;
+use rankcast_lab::scenario::{Liar, LieKind};
 use rankcast_protocol::{Input, MeshMessage, Note, machine};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Format, Role, Sample};
@@ -31,9 +31,9 @@ fn address(name: &str) -> std::net::SocketAddr {
 
 /// A mesh in which whoever holds the key `liar` lies.
 fn with_liar(sample: &Sample) -> Rig {
-    let factory = |me: &Identity, lane| match machine(me, lane) {
-        honest if me.key.public() == Sample::key("liar").public() => lying(honest, me, lane, LieKind::Error),
-        honest => honest,
+    let factory = |me: &Identity, lane| {
+        lying_under(&["liar"], Liar::errors(me.mesh.node_name(me.node), 2), me, lane)
+            .unwrap_or_else(|| machine(me, lane))
     };
     Rig::with(sample, Box::new(factory))
 }

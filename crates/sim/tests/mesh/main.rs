@@ -16,6 +16,7 @@ mod put_back;
 mod rebuilt;
 mod receipts;
 mod reinstating;
+mod rekeying;
 mod replies;
 mod revoking;
 mod rewiring;

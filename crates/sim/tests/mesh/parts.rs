@@ -154,9 +154,11 @@ fn a_part_that_waits_while_its_sender_is_reinstated_is_not_held_against_the_new_
     let shared = Arc::clone(&rotated);
     let mut rig = rig_with(&mesh(uplinks), uplinks, move |honest, me, lane| {
         let rotated = Arc::clone(&shared);
-        let [is_liar, is_honest] = ["liar", "honest"].map(|key| me.key.public() == Sample::key(key).public());
+        let [mut is_liar, is_honest] =
+            ["liar", "honest"].map(|key| me.key.public() == Sample::key(key).public());
         // The liar answers only under its old key, and the other relay only afterwards.
         tampered(parting(honest, me, lane, halves, is_liar), move |lane, input, out| {
+            is_liar &= !matches!(input, Input::Key(_));
             let answers = is_liar || is_honest && rotated.load(Relaxed);
             if answers || !matches!(input, Input::Message { topic: Topic::Repair, .. }) {
                 lane.handle(input, out);

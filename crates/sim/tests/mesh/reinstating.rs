@@ -5,15 +5,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rankcast_lab::{
-    liar,
-    scenario::{Amount, Liar, LieKind},
-};
+use rankcast_lab::scenario::{Amount, Liar, LieKind};
 use rankcast_protocol::{Input, Machine, MeshMessage, Note, Output, machine};
 use rankcast_topology::{Role, Sample};
 use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decode};
 
-use crate::rig::{Always, Rig};
+use crate::{rig::Rig, tamper::lying_under};
 
 /// The relay `liar` is the only uplink of `x` and `y`, which reach the monitor through it.
 fn sample(liars_key: &str) -> Sample {
@@ -45,11 +42,8 @@ fn lying(
     wrap: impl Fn(&Identity, Lane, Box<dyn Machine>) -> Box<dyn Machine> + Send + Sync + 'static,
 ) -> Rig {
     let factory = move |me: &Identity, lane| {
-        if keys.iter().all(|key| Sample::key(key).public() != me.key.public()) {
-            return wrap(me, lane, machine(me, lane));
-        }
         let script = Liar { kind, amount: Amount::Share(1.0), ..Liar::errors("liar".into(), 2) };
-        liar::wrap(machine(me, lane), me, lane, 1, &[(script, Arc::new(Always))])
+        lying_under(keys, script, me, lane).unwrap_or_else(|| wrap(me, lane, machine(me, lane)))
     };
     Rig::with(&sample("liar"), Box::new(factory))
 }
@@ -146,7 +140,9 @@ fn nor_audits_that_were_waiting() {
                 last.get_or_insert_with(|| input.clone());
                 vec![input]
             }
-            Input::Link { up: true, .. } => [input].into_iter().chain(last.clone()).collect(),
+            Input::Link { up: true, .. } | Input::Topology(_) => {
+                [input].into_iter().chain(last.clone()).collect()
+            }
             _ => vec![input],
         };
         Box::new(Filtered(machine, audit_late))

@@ -1,13 +1,16 @@
 //! Rigs with lanes that misbehave, and what the monitor `m` makes of them.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rankcast_lab::{
     liar,
-    scenario::{Liar, LieKind},
+    scenario::{Liar, LiarLog, Lie, LieKind},
 };
 use rankcast_protocol::{Input, Machine, Output, machine};
-use rankcast_topology::Sample;
+use rankcast_topology::{Sample, SecretKey};
 use rankcast_wire::{Identity, Lane, Time};
 
 use crate::rig::{Always, Rig};
@@ -74,4 +77,37 @@ pub fn alarms(rig: &mut Rig, name: &str) -> Vec<String> {
 /// `liar` seals bytes that it has not signed.
 pub fn false_bytes(sample: &Sample) -> Rig {
     rig_with(sample, &["liar"], |honest, me, lane| lying(honest, me, lane, LieKind::FalseBytes))
+}
+
+/// Whether a lane holds a key that lies. If not, its liar's time has not begun.
+struct HoldsKey(AtomicBool);
+
+impl LiarLog for HoldsKey {
+    fn now(&self) -> f64 {
+        if self.0.load(Relaxed) { 0.0 } else { f64::NEG_INFINITY }
+    }
+
+    fn claim(&self) -> bool {
+        true
+    }
+
+    fn record(&self, _: Lie) {}
+}
+
+/// A lane that lies while its node holds one of `keys`.
+pub fn lying_under(
+    keys: &'static [&str],
+    script: Liar,
+    me: &Identity,
+    lane: Lane,
+) -> Option<Box<dyn Machine>> {
+    let lies = |key: &SecretKey| keys.iter().any(|name| Sample::key(name).public() == key.public());
+    let log = lies(&me.key).then(|| Arc::new(HoldsKey(true.into())))?;
+    let liar = liar::wrap(machine(me, lane), me, lane, 1, &[(script, log.clone())]);
+    Some(tampered(liar, move |lane, input, out| {
+        if let Input::Key(key) = &input {
+            log.0.store(lies(key), Relaxed);
+        }
+        lane.handle(input, out);
+    }))
 }
