@@ -30,3 +30,14 @@ With the liar moved above a last relay that drops 30%, they carry **2.16,** and 
 | slow | 37 to 41 | |
 | drops or delays | 35 to 40 | 24 to 27 |
 | each restarted in turn | 40 | 26 |
+
+## Real processes
+
+Three cores of a busy host were too few to judge 50 ms. At 400 a second, runs with no fault took 131 ms before these changes and 452 after. These are single runs at 140 a second, in turns. The later build has other changes too.
+
+| slowest batch, ms; calls; bytes a byte | before | after |
+| --- | --- | --- |
+| no fault | 48; 0; 1.65 | **65;** 2; 1.65 |
+| a new key | **82;** 14; 1.66 | **59;** 4; 1.65 |
+| cut off | **53;** 35; 1.66 | **92,** with acknowledgements of up to 69; 54; 1.67 |
+| delays | **1,336,** with acknowledgements of up to 1,048; 404; **2.23** | **100;** 78; **2.05** |
