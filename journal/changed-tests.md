@@ -260,6 +260,7 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 | `a_store_of_a_terabyte…` (a23cb345) | A receiver now shrinks its store, and must | A relay has the earlier assertion |
 | the lab's gauge (26ef9605) | A host's traffic is that of its busiest interface, and not the sum | It is a measurement, which reads lower on a host that uses two cards |
 | four expected failures, in `crowds.rs`, `forks.rs`, `regrouping_bugs.rs` and `dormant/tests.rs` | They must pass | The same steps and limits |
+| `a_long_path_keeps_flights_small` (7596b370) | Its sizes are now asked of capped links. Uncapped ones [cut through](cut-through.md), and get three times as much | It states both exactly. No second reader has seen it |
 
 All other hunks follow a changed type or signature, or only add cases.
 

@@ -9,6 +9,8 @@ use crate::{Feed, Plan, Stage};
 
 /// The parts of a full flight, at which as many hops can work at once.
 pub(crate) const OVERLAP: usize = 3;
+/// Shorter paths can have flights of eight as they are, and larger ones save no more than the wake-ups cost.
+const LEAST_HOPS: usize = 9;
 
 impl Stage {
     /// Whether its parent may send it packets ahead of their statement. It must be able to mix them as they come, and the
@@ -24,8 +26,8 @@ impl Stage {
     }
 }
 
-/// Whether few enough of a plan's hops would still hold whole flights. The source and its child always do.
+/// Whether a plan is long, and few of its hops would still hold whole flights. The source and its child always do.
 pub(crate) fn pays(plan: &Plan, topology: &Topology) -> bool {
     let whole = 1 + plan.hops_where(|stage| !stage.cuts_through(topology));
-    OVERLAP * whole <= plan.hops()
+    plan.hops() >= LEAST_HOPS.max(OVERLAP * whole)
 }
