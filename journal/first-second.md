@@ -33,3 +33,9 @@ The changes were timed together, and not each by itself.
 
 That is one pair. In three more the host starved that machine, and both builds took 0.2 to 4.8 s. In the simulator, at 480 a second, the tenth's slowest batch went from 27 to 18 ms.
 Naming took 19 ms on processes, against 10. **The 50 ms are still missed.** Six new plans reach every node at once, and a fresh source's first flights are lone. Neither was tried.
+
+## A hold-off that lost the only proof
+
+The outside check restarted the one receiver, of 43, that a lie had reached, 0.3 s after the last lie. The liar was never named on 6 of 8 seeds, as audits and proofs had waited in memory for a crowd that never saw it.
+Now audits do not wait, since only an audit shows who lied. A proof waits only for the receivers below the liar's child, which must have got the same lie. Inquiries are spread over a third of a second.
+All 8 seeds then name it (`only-victim-restarts-in-a-crowd`). The figures above are from before this change.

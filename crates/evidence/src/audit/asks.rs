@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rankcast_topology::{LinkId, NodeId};
 use rankcast_wire::{Budget, Identity, Lane, Outbox, Time};
 
-use super::{hold_off::span, lots::Lots};
+use super::{
+    hold_off::{hold_off, span},
+    lots::Lots,
+};
 use crate::{
     Terms,
     fetch::{Hold, Message, Route, Router, SHARE, Want, patience},
@@ -35,7 +38,7 @@ pub(super) struct Asks<T> {
     room: Budget,
     open: BTreeMap<(u64, LinkId), Ask<T>>,
     /// Those of them that have yet to leave, by when they will and their ids.
-    hedges: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
+    unsent: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
 }
 
 impl<T: Copy + PartialEq> Asks<T> {
@@ -46,7 +49,7 @@ impl<T: Copy + PartialEq> Asks<T> {
             router: Router::default(),
             room: Budget::new(1_000.0, 1_000),
             open: BTreeMap::new(),
-            hedges: BTreeMap::new(),
+            unsent: BTreeMap::new(),
         }
     }
 
@@ -69,13 +72,14 @@ impl<T: Copy + PartialEq> Asks<T> {
         let Want::Packets { generation, used, .. } = want;
         let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
         let mut routes = self.router.routes(mesh, self.node, holder, shunned);
-        let lead = span(terms, Hold::sure_time(mesh, terms.header().stream) / 6);
+        let (crowd, held) = (terms.plan().plan.sinks(), Hold::sure_time(mesh, terms.header().stream));
+        let (start, lead) = (out.now + hold_off(crowd, held / 3, self.draw()), span(crowd, held / 6));
         routes.sort_by_key(|route| patience(mesh, route));
         for (nth, route) in routes.into_iter().enumerate() {
-            let at = if nth == 0 { out.now } else { out.now + lead };
+            let at = if nth == 0 { start } else { start + lead };
             let (id, first, until) = (self.draw(), route[0], at + patience(mesh, &route));
             let ask = Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone());
-            self.hedges.insert((at, id), (first, lane, ask));
+            self.unsent.insert((at, id), (first, lane, ask));
             let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
             let narrowest = ends.filter_map(|end| end.capacity).min();
             self.open.insert((id, first), Ask { holder, route, narrowest, bytes, until, purpose });
@@ -84,13 +88,13 @@ impl<T: Copy + PartialEq> Asks<T> {
     }
 
     pub fn flush(&mut self, out: &mut Outbox) {
-        for (_, (link, lane, ask)) in self.hedges.extract_if(..=(out.now, u64::MAX), |_, _| true) {
+        for (_, (link, lane, ask)) in self.unsent.extract_if(..=(out.now, u64::MAX), |_, _| true) {
             ask.send(link, lane, out);
         }
     }
 
     fn cancel_hedges(&mut self, purpose: T) {
-        self.hedges.retain(|&(_, id), &mut (link, ..)| {
+        self.unsent.retain(|&(_, id), &mut (link, ..)| {
             self.open.extract_if((id, link)..=(id, link), |_, ask| ask.purpose == purpose).next().is_none()
         });
     }
@@ -134,7 +138,7 @@ impl<T: Copy + PartialEq> Asks<T> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.values().map(|ask| ask.until).chain(self.hedges.keys().next().map(|&(at, _)| at)).min()
+        self.open.values().map(|ask| ask.until).chain(self.unsent.keys().next().map(|&(at, _)| at)).min()
     }
 }
 

@@ -4,9 +4,10 @@
 //! the relays in one burst, and flights would wait behind it. So each waits for a secret share of a span that grows with their
 //! number. The first still acts within about one [`SLOT`], and nobody's work is left out, so nothing rests on another's word.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use rankcast_wire::Time;
+use rankcast_plan::{Feed, StageId};
+use rankcast_topology::PublicKey;
 
 use crate::Terms;
 
@@ -14,61 +15,35 @@ use crate::Terms;
 const SLOT: Duration = Duration::from_millis(40);
 /// So few receivers make no burst.
 const FEW: u64 = 4;
+/// No span grows beyond so many.
+const MANY: u64 = 64;
 
-/// The span for a flight's receivers.
-pub(super) fn span(terms: &Terms, longest: Duration) -> Duration {
-    let crowd = terms.plan().plan.sinks().saturating_sub(FEW);
-    SLOT.saturating_mul(crowd as u32).min(longest)
+/// The span for a `crowd` of receivers.
+pub(super) fn span(crowd: u64, longest: Duration) -> Duration {
+    SLOT.saturating_mul(crowd.min(MANY).saturating_sub(FEW) as u32).min(longest)
 }
 
 /// The share of that span that a secret `draw` gives.
-pub(super) fn hold_off(terms: &Terms, longest: Duration, draw: u64) -> Duration {
-    span(terms, longest) * (draw % 1024) as u32 / 1024
+pub(super) fn hold_off(crowd: u64, longest: Duration, draw: u64) -> Duration {
+    span(crowd, longest) * (draw % 1024) as u32 / 1024
 }
 
-/// Items that wait out their hold-offs.
-#[derive(Debug)]
-pub(super) struct DelayLine<T> {
-    /// By when each is due and its number, with its bytes.
-    items: BTreeMap<(Time, u64), (T, usize)>,
-    count: u64,
-    bytes: usize,
-    most_bytes: usize,
-}
-
-impl<T> DelayLine<T> {
-    /// Beyond `most_bytes`, items come out early.
-    pub fn new(most_bytes: usize) -> Self {
-        Self { items: BTreeMap::new(), count: 0, bytes: 0, most_bytes }
+/// How many receivers must have got a lie that came from `liar` by way of the stage `uplink`.
+///
+/// A liar can pick one child, so they are those below that child. What waits in memory is lost in a restart, so where the
+/// plan does not show the way, it counts nobody.
+pub(super) fn witnesses(terms: &Terms, uplink: StageId, liar: PublicKey) -> u64 {
+    let parent = |&stage: &StageId| {
+        Some(Feed::usual(&terms.stage(stage)?.feeds).next()?.parent).filter(|&parent| parent < stage)
+    };
+    let way = Vec::from_iter(std::iter::successors(Some(uplink), parent));
+    let child = way.iter().position(|&stage| terms.key(stage) == Some(liar)).and_then(|at| at.checked_sub(1));
+    let (mut below, mut seen, mut count) = (Vec::from_iter(child.map(|at| way[at])), BTreeSet::new(), 0);
+    while let Some(stage) = below.pop().filter(|_| count < MANY) {
+        for (_, child) in terms.plan().children(stage).into_iter().filter(|(feed, _)| !feed.is_dormant()) {
+            count += u64::from(child.is_none());
+            below.extend(child.filter(|&child| seen.insert(child)));
+        }
     }
-
-    pub fn push(&mut self, item: T, bytes: usize, due: Time) {
-        (self.count, self.bytes) = (self.count + 1, self.bytes + bytes);
-        self.items.insert((due, self.count), (item, bytes));
-    }
-
-    pub fn pop(&mut self, now: Time) -> Option<T> {
-        let first =
-            self.items.first_entry().filter(|it| it.key().0 <= now || self.bytes > self.most_bytes)?;
-        let (item, bytes) = first.remove();
-        self.bytes -= bytes;
-        Some(item)
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.items.keys().next().map(|&(due, _)| due)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_line_lets_items_out_early_and_loses_none() {
-        let mut line = DelayLine::new(20);
-        [('a', 30), ('b', 10), ('c', 20)].into_iter().for_each(|(item, due)| line.push(item, 10, Time(due)));
-        let popped = [0, 0, 20, 20, 30].map(|now| line.pop(Time(now)));
-        assert_eq!(popped, [Some('b'), None, Some('c'), None, Some('a')]);
-    }
+    count
 }

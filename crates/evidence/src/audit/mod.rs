@@ -27,24 +27,22 @@ pub use trails::{Tainted, TrailAuditor};
 
 use self::{
     case::{Case, Conduct},
-    hold_off::{DelayLine, hold_off},
+    hold_off::{hold_off, witnesses},
     inquiry::Inquiries,
     lots::Lots,
     queue::Queue,
 };
 use crate::{
     Conviction, Proof, Terms,
-    fetch::{Found, Hold, Message},
+    fetch::{Found, Message},
 };
 
 /// The least time between two sightings in one stream.
 const SIGHTING_GAP: Duration = Duration::from_secs(1);
 /// The least time between two verdicts that say the same of an uplink.
 const REMINDER: Duration = Duration::from_secs(1);
-/// The longest hold-off of a proof. With that of its job, it leaves over half of the 5 s for naming a liar.
+/// The longest hold-off of a proof. It leaves over half of the 5 s for naming a liar.
 const PROOF_HOLD_OFF: Duration = Duration::from_millis(1_500);
-/// The packets of jobs that are held off: those of about 64 full batches.
-const HELD_BYTES: usize = 4 << 20;
 
 /// What an [`Auditor`] has found, for the rest of the node to act on.
 #[derive(Clone, Debug)]
@@ -81,9 +79,8 @@ pub enum Verdict {
 #[derive(Debug)]
 pub struct Auditor {
     liars: BTreeSet<PublicKey>,
-    held_jobs: DelayLine<Job>,
-    /// There is one for each liar at most.
-    held_proofs: DelayLine<Verdict>,
+    /// There is one for each liar at most, with when it is due.
+    held_proofs: Vec<(Time, Verdict)>,
     lots: Lots,
     queue: Queue,
     inquiries: Inquiries,
@@ -96,8 +93,7 @@ impl Auditor {
     pub fn new(identity: &Identity) -> Self {
         Self {
             liars: BTreeSet::new(),
-            held_jobs: DelayLine::new(HELD_BYTES),
-            held_proofs: DelayLine::new(0),
+            held_proofs: Vec::new(),
             lots: Lots::new(identity, "hold-offs"),
             queue: Queue::new(),
             inquiries: Inquiries::new(identity),
@@ -108,18 +104,8 @@ impl Auditor {
 
     /// Queues a job. When jobs come faster than the budget allows, the oldest of the commonest kind go.
     pub fn submit(&mut self, job: Job, out: &mut Outbox) {
-        // The last third is for the requests and their hedges.
-        let spare = Hold::sure_time(&job.terms.plan().mesh, job.terms.header().stream) * 2 / 3;
-        let (wait, bytes) = (hold_off(&job.terms, spare, self.lots.draw()), Arrival::bytes(&job.arrivals));
-        self.held_jobs.push(job, bytes, out.now + wait);
-        self.release_jobs(out);
-    }
-
-    fn release_jobs(&mut self, out: &mut Outbox) {
-        while let Some(job) = self.held_jobs.pop(out.now) {
-            let skipped = self.queue.push(job, out.now);
-            out.count(Counter::AuditsSkipped, skipped);
-        }
+        let skipped = self.queue.push(job, out.now);
+        out.count(Counter::AuditsSkipped, skipped);
     }
 
     /// Tells it of a key that a proof has convicted.
@@ -146,20 +132,19 @@ impl Auditor {
     pub fn tick(&mut self, out: &mut Outbox) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         self.inquiries.tick(&mut verdicts, out);
-        self.release_jobs(out);
         while let Some((job, unexplained)) = self.queue.pop(out.now) {
             let news = self.audit(&job, unexplained, &mut verdicts, out);
             self.queue.audited((job.terms.header().stream, job.finding), news);
         }
-        verdicts.extend(std::iter::from_fn(|| self.held_proofs.pop(out.now)));
+        verdicts
+            .extend(self.held_proofs.extract_if(.., |(due, _)| *due <= out.now).map(|(_, verdict)| verdict));
         verdicts
     }
 
     /// When it next needs a tick. That may be in the past.
     pub fn deadline(&self) -> Option<Time> {
         earliest([
-            self.held_jobs.deadline(),
-            self.held_proofs.deadline(),
+            self.held_proofs.iter().map(|&(due, _)| due).min(),
             self.queue.deadline(),
             self.inquiries.deadline(),
         ])
@@ -187,15 +172,18 @@ impl Auditor {
         self.liars.len() > known
     }
 
-    /// A proof is not held off if its lie costs repairs, or is that of an uplink, which may have lied to nobody else.
+    /// A proof is not held off if its lie costs repairs, or if few others can have one.
     fn hold_proofs(&mut self, case: &mut Case, job: &Job, now: Time) {
         for proof in case.proofs.drain(..) {
             let accused = proof.accused(job.terms.plan()).map(|(_, key)| key);
-            let is_urgent = !matches!(job.finding, Finding::Corrected(_))
-                || job.arrivals.iter().any(|arrival| job.terms.key(arrival.feed.parent) == accused);
-            let longest = if is_urgent { Duration::ZERO } else { PROOF_HOLD_OFF };
+            let liar = accused.filter(|_| matches!(job.finding, Finding::Corrected(_)));
+            let crowds = job
+                .arrivals
+                .iter()
+                .map(|it| liar.map_or(0, |liar| witnesses(&job.terms, it.feed.parent, liar)));
             if let Some(verdict) = self.publish(proof, &job.terms) {
-                self.held_proofs.push(verdict, 0, now + hold_off(&job.terms, longest, self.lots.draw()));
+                let wait = hold_off(crowds.min().unwrap_or(0), PROOF_HOLD_OFF, self.lots.draw());
+                self.held_proofs.push((now + wait, verdict));
             }
         }
     }
