@@ -269,3 +269,32 @@ All other hunks follow a changed type or signature, or only add cases.
 A second reader read the rest, up to 09a01b23. Reading a gap's cause had let an empty `expired` gap pass, so that now always fails. The simulated worlds write a keeper's note of its move themselves, so no test reaches the node's own `note_moves`.
 
 Since ba2c522f, the two expected failures on merging into a sparse feed hold on their 30 seeds, of which 19 and one had failed. They are plain tests now. Of 400 seeds each, one still fails, so the further seeds are an expected failure.
+
+# Tests that changed in d152e5c8 and after
+
+A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 659fcb4e. It did not run the earlier steps again. No existing scenario changed.
+
+## Weaker, and left so
+
+| test | what changed | why |
+| --- | --- | --- |
+| the lab's liars (7596b370) | They hold back what a relay would send ahead, and send each parcel whole | Their lies are as before, but no scenario has a false preview. Only `carry/tests/live/cut_through.rs` and the fuzzer on a line have one |
+| the lab's reserve (023e4628) | It hands keepers in memory their spares, where it freed pages | It is a measurement. From its first segments, a run stands for a keeper that has run past its `keep_s`, and not for a new one |
+| the tests in `lateness.rs` (b50e3fd1) | A heartbeat announces ten batches, for one | The earlier steps no longer count as overload, on purpose. A new assertion has them with longer delays |
+
+## As strict
+
+| test | what changed | why it is as strict |
+| --- | --- | --- |
+| the second checker's `early_expiry` (d152e5c8) | An empty `expired` gap fails | It only adds a demand |
+| merging into a sparse feed (d152e5c8) | Two expected failures must pass | They have the same 30 seeds. The new one ends at its first bad seed, so it checks none after that |
+| `a_flood_of_one_kind…` | It waits 16.5 s, for 8 s | An idle node has half as many beats, and the alarm still gets 1.5 s. The flood is half as fast, but each beat's 20 events still overflow the 8 places |
+| `a_long_path_keeps_flights_small` | The earlier sizes are for capped links | It states the new sizes for uncapped ones exactly |
+| `a_muted_feed_sends_samples…` | Two samples, for four | It states the new budget exactly |
+| `convictions.rs`, `reinstating.rs` and `parts.rs` | A liar stops when its lane takes a new key | Its lane used to end then. No assertion changed |
+| `nor_audits_that_were_waiting` | The late audit also comes with a topology | The link no longer goes down, so it would never have come |
+| the lab's torn writes | A write over a spare keeps the file's length | What is torn off is stale bytes or zeros, as on a real disk. Other files are torn as before |
+| the lab's publisher (4ec456e4) | It wakes at most eight times a flight | Latency still runs from when a batch was due. The source's cost reads lower, as offers come together |
+| `waits` in `cadence.rs`, and the heap's tests | They name the earlier constant, and use the program's new allocator | The same assertions |
+
+All other hunks follow a changed type, signature or comment, or only add cases.

@@ -6,6 +6,33 @@
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
 
+### After d152e5c8: cut-through, spares, soft state and hold-offs
+
+A model that wrote none of it had half an hour, on 2 and then 10 cores. It read the main diffs, listed what each redesign promises, and aimed runs at that, with seeds from 2318003.
+Most ran on a build from about 5a110c1e, without link-time optimisation. **It found a liar that was never named,** and no loss, wrong bytes, low age or honest relay named.
+
+A relay spoiled 20 generations that only one of 43 receivers saw, two hops down. That receiver restarted 0.3 s later, while it still held its audits and proof off for a crowd that had seen nothing.
+The liar went unnamed in 6 of 8 simulated seeds, and in the one run on real processes. A new key at that receiver failed 3 of 8. Before the hold-offs, all 16 held.
+659fcb4e is the fix, and 16 of the 16 held on a debug build from just before that commit. Reading found it, and 16 drawn crowds whose victims stayed up did not.
+
+| promise | what ran | held |
+| --- | --- | --- |
+| Writing over an expired segment loses no acknowledged batch, and brings none back | All keepers, both sources and the relay die three times, and a receiver that was away reads from their disks. Only the first kill falls on a spare: with hung syncs on a real disk, and with failing ones in memory. An expired name also returns with a new segment's bytes | 2 of 2, with 47,718 batches |
+| the same | The lab's torn writes, at up to 1,000 a second, with keepers in memory | 1 of 1 |
+| A worker that syncs acknowledges nothing early | Two keepers' syncs are slow, fail and hang | 1 of 1 |
+| What goes ahead commits a relay to nothing | Ten relays in a line. Two lie, alone or together, and accuse one between them, which dies, pauses or gets a new key | 31 simulated, 2 real |
+| A standby has what it gave notice of | Two ways at up to 450 a second, with a liar, a failure and a new key | 31 simulated, 1 real |
+| Soft state makes no age too low | Random stops and steps of clocks, once with bad links | 2 of 2 |
+| A lie in late or spare packets is named, though batches are let go sooner | Up to half of the packets come up to 300 ms late | 3 simulated |
+| Overload and stalls cost only time | 1,200 a second with all nodes on one core, and two pauses | 1 of 1 |
+| The earlier promises | Random liars, keys, crashes, bad links and edits, once sealed | 3 of 3 |
+| A session that outlives its key, and a mended plan, lose nothing and blame nobody falsely | Only on that debug build: two runs of random faults, four new keys on the line, and the two ways | 4 real, 18 simulated |
+
+The drawn scenarios had a `within_ms` of 20, 50 or 250, and were judged by the lab's own checker, for right answers and not for delay. The allocator was read, and ran in every real node.
+
+**Not checked:** an optimised build after 5a110c1e, `checker/run`, the full load, an upgrade, real power cuts, and the allocator under a sanitiser.
+No liar here sends a false preview, and we did not count the flights that went ahead or were parked.
+
 ### dd7322a4: forks, sealing and the data path
 
 A model that wrote none of it ran these on 8 cores, with seeds from 2010001. The build was a release build without link-time optimisation.
@@ -41,6 +68,8 @@ On a slightly earlier debug build, both sides also published in their one era. O
 
 Muted feeds and keepers' notes of moves landed next. On aa98d544's code, with seeds from 2010601, all 10 runs held, over 19,186 acknowledged batches and 161,106 deliveries.
 Four had random faults, four were the scripts above without breaches 1 and 2, and two were `checker/run`. So did 20 more drawn scenarios, and three fuzzers at `FUZZ_ROUNDS=3`. No real keeper moved.
+
+After the fixes, 14 of this check's runs were repeated at 2c40dc51, with seeds from 44274901, and all held.
 
 **Not checked:** any later commit, the full load, runs C to J, real power cuts, an upgrade, a paused publisher's stamps, what a removed receiver can still decrypt, and fuzzing by coverage.
 Real liars only add errors, so forged and withheld repairs were tried only in the simulator.
