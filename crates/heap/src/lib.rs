@@ -3,7 +3,7 @@
 
 mod recycler;
 
-use std::{hint::black_box, io, thread, time::Duration};
+use std::{fs, hint::black_box, io, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
 pub use recycler::Recycler;
@@ -13,23 +13,33 @@ use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_
 const HUGE_PAGE: usize = 2 << 20;
 /// How long freed pages wait to go back to the system, at most.
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
+/// A heap that is prepared with no more than this holds a node's usual work, and none of its backlogs.
+const SMALL_HEAP: usize = 16 << 20;
 
 /// Sets the heap up for a node that wants so many bytes at once, which may be none.
 pub fn set_up(bytes: usize) -> io::Result<()> {
-    if bytes < HUGE_PAGE {
-        return purge_aside();
+    if bytes >= HUGE_PAGE {
+        prepare(bytes);
     }
-    prepare(bytes);
-    Ok(())
+    // A purge breaks up the prepared huge pages, so it waits until a backlog has left more than those to return.
+    if bytes <= SMALL_HEAP { purge_aside(4 * bytes) } else { Ok(()) }
+}
+
+/// The memory that the process has in use, its code included.
+fn resident_bytes() -> Option<usize> {
+    let pages: usize = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size())
 }
 
 /// Leaves the return of freed pages to a thread of its own. Otherwise a worker does it, for a whole store at once, and
 /// is silent for long enough to lose its links or its place as the writer.
-fn purge_aside() -> io::Result<()> {
+fn purge_aside(above_bytes: usize) -> io::Result<()> {
     mimalloc::option_set(mi_option_purge_delay, i32::MAX.into());
-    let purge = || loop {
+    let purge = move || loop {
         thread::sleep(PURGE_PERIOD);
-        mimalloc::collect(true);
+        if above_bytes == 0 || resident_bytes().is_none_or(|bytes| bytes > above_bytes) {
+            mimalloc::collect(true);
+        }
     };
     thread::Builder::new().name("purger".into()).spawn(purge).map(drop)
 }
