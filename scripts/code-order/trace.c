@@ -1,8 +1,10 @@
 // Preloaded into rankcast on x86-64, this notes which functions a node runs. It puts a breakpoint at each
 // offset that $TRACE/functions lists, and writes those that are hit to $TRACE/ran/NODE.
+// If $TRACE_ROUND_US is set, it puts them back that often, so a function is written once for each round that runs it.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <link.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -14,6 +16,7 @@
 enum { PAGE = 4096, INT3 = 0xcc };
 
 static uint8_t *base, replaced[64 << 20];
+static uint32_t offsets[1 << 20], count;
 static int ran;
 
 static int note_base(struct dl_phdr_info *program, size_t size, void *data) {
@@ -26,6 +29,14 @@ static void hit(int signal, siginfo_t *info, void *context) {
     uint32_t offset = (uint8_t *)--*next - base;
     base[offset] = replaced[offset];
     if (write(ran, &offset, sizeof offset) < 0) abort();
+}
+
+static void *rearm(void *round_us) {
+    for (;;) {
+        usleep(atoi(round_us));
+        for (uint32_t at = 0; at < count; at++)
+            if (base[offsets[at]] != INT3) base[offsets[at]] = INT3;
+    }
 }
 
 __attribute__((constructor)) static void start(int argc, char **argv) {
@@ -42,6 +53,9 @@ __attribute__((constructor)) static void start(int argc, char **argv) {
         mprotect(base + offset / PAGE * PAGE, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC);
         replaced[offset] = base[offset];
         base[offset] = INT3;
+        offsets[count++] = offset;
     }
     fclose(functions);
+    char *round_us = getenv("TRACE_ROUND_US");
+    if (round_us) pthread_create(&(pthread_t){0}, NULL, rearm, round_us);
 }

@@ -2,7 +2,8 @@
 """Rewrites crates/rankcast/code-order.ld from the functions that nodes are seen to run.
 
 The kernel loads and maps code in blocks, so a node needs less memory if what it runs lies together.
-Run this before a release, on x86-64. A list that is out of date only costs memory.
+A node that wakes for a flight must also look up each page that it runs, so that code lies closest.
+Run this before a release, on x86-64. A list that is out of date costs memory, and a tenth of a receiver's time.
 """
 
 import bisect
@@ -23,6 +24,11 @@ ROOT = HERE.parent.parent
 RANKCAST = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release/rankcast"
 # Large collections run code that small ones never reach.
 MESH = "lab run --sources 6 --relays 30 --receivers 90 --loss 0.02 --duration 12"
+# Breakpoints are slow, so the mesh that gets them back in each round is small.
+FLIGHTS = "lab run --sources 2 --relays 4 --receivers 6 --loss 0.01 --duration 10 --rate 30"
+ROUND_US = 100_000
+# A function is hot if a node runs it in so many rounds, which are half of those with traffic.
+HOT_ROUNDS = 50
 # A whole module goes in one line if no more than this share of its bytes does not belong.
 SLACK = 0.15
 
@@ -34,7 +40,7 @@ class Section(NamedTuple):
     name: str
 
 
-Ran = dict[str, set[Section]]
+Ran = dict[str, collections.Counter[Section]]
 
 
 def build(scratch: Path) -> list[Section]:
@@ -70,14 +76,17 @@ class Tracer:
         (scratch / "functions").write_text("\n".join(sorted(functions)))
 
     def trace(self, run: Callable[[], object]) -> Ran:
-        """For each node that `run` starts, the sections that it ran."""
+        """For each node that `run` starts, the sections that it ran, and in how many rounds."""
         ran, starts = self.scratch / "ran", [section.start for section in self.sections]
         ran.mkdir()
         run()
         nodes = {}
         for file in ran.iterdir():
-            offsets = struct.iter_unpack("I", file.read_bytes())
-            nodes[file.name] = {self.sections[bisect.bisect(starts, at) - 1] for (at,) in offsets}
+            rounds = collections.Counter(struct.iter_unpack("I", file.read_bytes()))
+            sections = nodes[file.name] = collections.Counter[Section]()
+            for (at,), count in rounds.items():
+                section = self.sections[bisect.bisect(starts, at) - 1]
+                sections[section] = max(sections[section], count)
         shutil.rmtree(ran)
         return nodes
 
@@ -93,12 +102,23 @@ class Tracer:
     def lab(self, flags: str) -> Callable[[], object]:
         return lambda: subprocess.run([RANKCAST, *MESH.split(), *flags.split()], env=self.env, check=True)
 
+    def flights(self) -> None:
+        env = self.env | {"TRACE_ROUND_US": str(ROUND_US)}
+        subprocess.run([RANKCAST, *FLIGHTS.split()], env=env, check=True)
+
 
 def groups(tracer: Tracer) -> Iterator[tuple[str, set[Section]]]:
     """Sets of sections with their titles, those that most nodes need first."""
 
-    def of(nodes: Ran, role: str = "") -> set[Section]:
-        return set().union(*(ran for name, ran in nodes.items() if name.startswith(role)))
+    def of(nodes: Ran, role: str = "", rounds: int = 1) -> set[Section]:
+        chosen = (ran for name, ran in nodes.items() if name.startswith(role))
+        return {section for ran in chosen for section, count in ran.items() if count >= rounds}
+
+    flights = tracer.trace(tracer.flights)
+    yield "Each flight at a receiver", of(flights, "receiver", HOT_ROUNDS)
+    yield "Each flight at a relay", of(flights, "relay", HOT_ROUNDS)
+    yield "Their upkeep", of(flights, "re", HOT_ROUNDS // 5)
+    yield "Each flight at a source or a keeper", of(flights, "source", HOT_ROUNDS)
 
     plain, idle = tracer.trace(tracer.plain_nodes), tracer.trace(tracer.lab("--rate 0"))
     shaken, busy = (tracer.trace(tracer.lab(flags)) for flags in ["--rate 0 --chaos", "--rate 5 --liars 1"])
@@ -120,23 +140,26 @@ def prefixes(name: str) -> Iterator[str]:
     yield name
 
 
-def cover(wanted: set[Section], unplaced: set[Section]) -> dict[str, list[str]]:
+def cover(wanted: set[Section], unplaced: set[Section]) -> list[tuple[str, list[str]]]:
     """Few patterns that take the wanted sections and little else, by file. What they take is placed."""
     under = collections.defaultdict(set)
     for section in unplaced:
         for prefix in prefixes(section.name):
             under[section.file, prefix].add(section)
-    patterns = collections.defaultdict(list)
+    pure, mixed = collections.defaultdict[str, list[str]](list), collections.defaultdict[str, list[str]](list)
     for section in sorted(wanted, key=lambda section: (section.file, section.name)):
         if section not in unplaced:
             continue
         for prefix in prefixes(section.name):
             taken = under[section.file, prefix]
             if sum(other.size for other in taken - wanted) <= SLACK * sum(other.size for other in taken):
+                pure[section.file].append(prefix + "*")
                 break
-        patterns[section.file].append(prefix + "*")
+        else:
+            # Copies of generic code differ only in their hashes. They go last, so that they do not spread the others out.
+            mixed[section.file].append(prefix + "*")
         unplaced -= taken
-    return patterns
+    return [*pure.items(), *mixed.items()]
 
 
 def main() -> None:
@@ -146,7 +169,7 @@ def main() -> None:
         unplaced = set(sections)
         for title, wanted in groups(Tracer(Path(scratch), sections)):
             lines.append(f"/* {title} */")
-            for file, patterns in cover(wanted, unplaced).items():
+            for file, patterns in cover(wanted, unplaced):
                 lines += [f"{file}(", *patterns, ")"]
             print(f"{title}: up to {sum(section.size for section in set(sections) - unplaced):,} B")
     lines.append("} } INSERT BEFORE .text;\n")

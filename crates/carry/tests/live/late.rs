@@ -79,6 +79,27 @@ fn an_uplink_that_sends_everything_twice_is_checked_and_causes_few_fetches() {
 }
 
 #[test]
+fn once_packets_have_straggled_batches_are_kept_and_a_lie_among_them_needs_no_fetch() {
+    for delay in [5, 20].map(Duration::from_millis) {
+        let (mut net, mut lie) = (Net::new(THIN), random_error(1));
+        let framing = net.framing("a", "y");
+        net.tamper(("a", "y"), move |frames| {
+            let mut again = Parcel::parse(&frames).unwrap();
+            again.serial = !again.serial;
+            if first(&again) == 300 {
+                lie(&mut again);
+            }
+            vec![(HOP, frames), (HOP + delay, again.frames(framing))]
+        });
+        let batches = stream(&mut net, 400);
+        net.settle();
+        let fetched = &net.node("y").refetch;
+        assert!(fetched.len() <= 8 && fetched.iter().all(|&seq| seq < 100), "{delay:?}: {fetched:?}");
+        assert_eq!(audited(&mut net, &batches), [300], "{delay:?}");
+    }
+}
+
+#[test]
 fn packets_of_a_batch_that_the_receiver_never_had_are_audited() {
     let mut net = Net::new(CHAIN);
     net.with_collector("x", |collector, _| collector.advance(2));
