@@ -140,7 +140,7 @@ def prefixes(name: str) -> Iterator[str]:
     yield name
 
 
-def cover(wanted: set[Section], unplaced: set[Section]) -> list[tuple[str, list[str]]]:
+def cover(wanted: set[Section], unplaced: set[Section], is_hot: bool) -> list[tuple[str, list[str]]]:
     """Few patterns that take the wanted sections and little else, by file. What they take is placed."""
     under = collections.defaultdict(set)
     for section in unplaced:
@@ -156,7 +156,10 @@ def cover(wanted: set[Section], unplaced: set[Section]) -> list[tuple[str, list[
                 pure[section.file].append(prefix + "*")
                 break
         else:
-            # Copies of generic code differ only in their hashes. They go last, so that they do not spread the others out.
+            # Copies of generic code differ only in their hashes, which change with the compiler and the dependencies.
+            # The wanted ones are named in full, and a pattern that outlasts the hashes follows the whole group.
+            if is_hot:
+                pure[section.file] += sorted({it.name.split(".llvm.")[0] + "*" for it in taken & wanted})
             mixed[section.file].append(prefix + "*")
         unplaced -= taken
     return [*pure.items(), *mixed.items()]
@@ -169,7 +172,7 @@ def main() -> None:
         unplaced = set(sections)
         for title, wanted in groups(Tracer(Path(scratch), sections)):
             lines.append(f"/* {title} */")
-            for file, patterns in cover(wanted, unplaced):
+            for file, patterns in cover(wanted, unplaced, title.startswith("Each flight")):
                 lines += [f"{file}(", *patterns, ")"]
             print(f"{title}: up to {sum(section.size for section in set(sections) - unplaced):,} B")
     lines.append("} } INSERT BEFORE .text;\n")
