@@ -57,7 +57,7 @@ We expected most from fetching ahead, and it gained nothing, while both changes 
 
 A receiver kept each stream's last 128 batches for up to 1 s, to check late packets against. That is up to 37 MB of new pages in a load's first second. A batch now goes 2 ms after its feeds have finished.
 A packet that comes later, or any parcel of a dormant feed, makes the stream keep batches four times as long as that needed, for a minute. Until then a late packet costs a repair and an audit, within their budget of eight at once.
-At first one batch whose last packet was lost held all later ones for its second. 9d9dffba mends that, after the figures above were taken.
+At first one batch whose last packet was lost held all later ones for its second. 9d9dffba mends that, and is in the result but not in that change's row.
 
 ## Notices
 

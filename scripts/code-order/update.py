@@ -3,7 +3,7 @@
 
 The kernel loads and maps code in blocks, so a node needs less memory if what it runs lies together.
 A node that wakes for a flight must also look up each page that it runs, so that code lies closest.
-Run this before a release, on x86-64. A list that is out of date costs memory, and a tenth of a receiver's time.
+Run this before a release, on x86-64. A list that is out of date costs memory and time.
 """
 
 import bisect
@@ -156,8 +156,8 @@ def cover(wanted: set[Section], unplaced: set[Section], is_hot: bool) -> list[tu
                 pure[section.file].append(prefix + "*")
                 break
         else:
-            # Copies of generic code differ only in their hashes, which change with the compiler and the dependencies.
-            # The wanted ones are named in full, and a pattern that outlasts the hashes follows the whole group.
+            # Copies of generic code differ only in their hashes, which a new compiler or dependency changes.
+            # The hot ones are named in full, and a pattern that outlasts the hashes follows the group.
             if is_hot:
                 pure[section.file] += sorted({it.name.split(".llvm.")[0] + "*" for it in taken & wanted})
             mixed[section.file].append(prefix + "*")
