@@ -8,6 +8,7 @@ Figures are µs of processor time for a batch of 48,000 B at 1% loss, on six cor
 ## Result
 
 Release builds in turns, whole runs of 5 s: six streams, 200 a second, 3 relays, 15 receivers and a liar that taints 40%. The new build also has other work on audits, sources and relays.
+It still had the allocator's cache, so a receiver now costs about 3% more than these figures.
 
 | | a receiver | a relay | the lab, for each receiver | p99.9, ms |
 | --- | --- | --- | --- | --- |
@@ -37,7 +38,7 @@ A flight is two reads, a third that finds nothing, a ring of the subscriber's be
 
 | change | without | with | kept |
 | --- | --- | --- | --- |
-| The allocator hands out the block freed last (f9c092e7) | 323 | 314 | yes |
+| The allocator hands out the block freed last (f9c092e7) | 323 | 314 | no: see below |
 | One decoding workspace for a thread (9531b5fb) | 326 | 321, which is within the noise | yes: it saves memory |
 | Decoded batches are kept only where packets straggle (477ac398) | 321, and 3.6 page faults | 323, and 2.4 | yes: 15 MB for 19 |
 | Clients are woken once in a round (ab31bb6e) | 323, and 1.1 wake-ups in the lab | 311, and 0.74 | yes |
@@ -49,6 +50,8 @@ A flight is two reads, a third that finds nothing, a ring of the subscriber's be
 | A list of exact symbols from a profile, against no order, without LTO | 332 | 295 | no: it holds for one build |
 | Fetch 300 KB of hot code on waking; a line of each page (0eab4ead) | 295 | 296; 294 | no |
 | Fetch the lane's state ahead; and all that it points to (the same commit) | 295 | 290; 296 | no |
+
+The allocator's cache is reverted. With it, 32 MB of packets met 6,124 page faults in a prepared heap, against 8,065 in a cold one, where the heap's test allows a tenth. We did not find out why.
 
 **Wrong guesses.** One load in the allocator had 3% of all samples, and the allocator 6%, but half of that wait only moved to the next user of the block.
 We expected most from fetching ahead, and it gained nothing, while both changes that cut *pages* gained 6%. So we take the wait to be for address translation, which is twofold in a virtual machine.

@@ -1,12 +1,9 @@
 //! Takes a heavily loaded node's memory from the system at its start, and gives others' back beside their work.
 //! See journal/driver.md and journal/failover.md.
 
-mod recycler;
-
 use std::{fs, hint::black_box, io, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
-pub use recycler::Recycler;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
 /// A huge page on x86-64, and a multiple of any machine's small ones.
@@ -69,7 +66,7 @@ mod tests {
     use super::*;
 
     #[global_allocator]
-    static ALLOCATOR: Recycler = Recycler;
+    static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
     /// The page faults of a new thread that allocates and keeps 32 MB of packets.
     fn faults_of_a_load() -> u64 {

@@ -23,7 +23,7 @@ use tonic::transport::{Channel, Endpoint};
 
 /// As in the `rankcast` binary.
 #[global_allocator]
-static ALLOCATOR: rankcast_heap::Recycler = rankcast_heap::Recycler;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// With this variable set, the program runs the node that it names, on a stand-in lane.
 const STAND_IN: &str = "RANKCAST_STAND_IN";
