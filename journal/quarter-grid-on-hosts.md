@@ -49,3 +49,7 @@ The second was stopped 6 s after its load, while receivers were still 7 s behind
 On one busy host the tunnels' process took 8% of the cores, audits 5, and the clearing of new pages 7, as each receiver grew to 80 MB. So the nodes bind, and not the tunnels.
 
 **A mistake** cost 6 of these 12 core-hours. A mesh that is behind writes larger records, the first three runs' were too large to fetch, and we gave the cluster back without looking.
+
+## After the other changes
+
+**The question.** Idle traffic, receivers' memory, standbys and cut-through have each been timed on a few cores. Together, do they move the rate that those hosts carry?

@@ -88,7 +88,6 @@ fn a_receiver_that_merges_into_a_sparse_feed_does_not_report_its_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a sound uplink is reported")]
 fn a_receiver_that_merges_into_a_sparse_feed_reports_its_uplink_on_no_further_seed() {
     merge_into_a_sparse_feed("17000", "2.1", 31..=400);
 }
@@ -120,7 +119,7 @@ fn merge_into_a_sparse_feed(size: &str, mbit: &str, seeds: RangeInclusive<u64>) 
     for seed in seeds {
         let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
         assert!(summary.ok, "{summary}");
-        assert!(!reports_withholding(&summary), "known bug: a sound uplink is reported\n{summary}");
+        assert!(!reports_withholding(&summary), "a sound uplink is reported\n{summary}");
     }
 }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rankcast_plan::{Leeway, cheapest_code};
-use rankcast_topology::{Code, Format};
+use rankcast_topology::{Code, Format, USUAL_WITHIN_MS};
 use rankcast_wire::{GenerationInfo, Hashed, Packer, Seq, Time};
 
-/// A flight's batches all get the age of its earliest, so they were published within this long. That is several
-/// times the gap between a busy stream's flights, and a quarter of what ages may be off by.
-const SPREAD: Duration = Duration::from_millis(25);
+/// A flight's batches all get the age of its earliest, so they were published within this long for each millisecond of
+/// `within_ms`. By default that is several times the gap between a busy stream's flights, and a quarter of what ages may be off by.
+const SPREAD: Duration = Duration::from_micros(500);
 
 /// The code for a flight of these generations, under a topology whose own is `full`.
 pub fn code_for(generations: &[GenerationInfo], full: Code, leeway: Leeway) -> Code {
@@ -45,8 +45,9 @@ impl Boarding {
         }
     }
 
-    pub fn suits(&self, next: &Numbered) -> bool {
-        self.latest.max(next.made).since(self.earliest.min(next.made)) <= SPREAD
+    pub fn suits(&self, next: &Numbered, within_ms: u32) -> bool {
+        self.latest.max(next.made).since(self.earliest.min(next.made))
+            <= SPREAD * within_ms.max(USUAL_WITHIN_MS)
             && self.packer.has_room(&next.batch)
     }
 
