@@ -28,7 +28,9 @@ impl Secret {
 
     fn for_width(&mut self, w: usize) -> &[Block] {
         while self.rows.len() < w.next_multiple_of(DEGREE) {
-            self.rng.fill_bytes(&mut **self.rows.push_mut(Block::ZERO));
+            let mut row = Block::ZERO;
+            self.rng.fill_bytes(&mut *row);
+            self.rows.push(row);
         }
         &self.rows
     }
