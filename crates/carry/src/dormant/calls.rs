@@ -16,7 +16,6 @@ use super::{
     breaker::Breaker,
     offers::LONGEST_STATE,
     race::{Race, Timed, USELESS},
-    skew::Skew,
 };
 use crate::{format::Signal, route::Patience};
 
@@ -51,24 +50,18 @@ struct Parent {
     /// For each flight: when to call, and how often that has been done.
     wanted: BTreeMap<Seq, (Time, u8)>,
     patience: Patience,
-    skew: Skew,
     /// When it was last called.
     called: Time,
 }
 
 impl Calls {
-    /// Takes a notice's flights, newest first, each with its age.
-    pub fn notice(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, patience: Patience, now: Time) {
-        for (end, age) in flights.into_iter().rev() {
-            let (had, parent) = (self.has(end), self.parents.entry(link).or_default());
-            parent.patience = patience;
-            // The highest age only says that the child is to call at once.
-            if age < u8::MAX {
-                parent.skew.notice(end, Time(now.0.saturating_sub(1000 * u64::from(age))), had);
-            }
-            if !had && parent.wanted.len() < MOST_WANTED {
-                let wait = parent.skew.wait(patience.first);
-                let due = now + wait.saturating_sub(Duration::from_millis(age.into()));
+    pub fn notice(&mut self, link: LinkId, mut flights: Vec<(Seq, u8)>, patience: Patience, now: Time) {
+        flights.retain(|&(end, _)| !self.has(end));
+        let parent = self.parents.entry(link).or_default();
+        parent.patience = patience;
+        for (end, age) in flights {
+            if parent.wanted.len() < MOST_WANTED {
+                let due = now + patience.first.saturating_sub(Duration::from_millis(age.into()));
                 parent.wanted.entry(end).or_insert((due, 0));
             }
         }
@@ -78,7 +71,6 @@ impl Calls {
     /// dismissed if this node has for a while done without it.
     pub fn fed(&mut self, link: LinkId, end: Seq, is_covered: bool, out: &mut Outbox) {
         let (has, now) = (self.has(end), out.now);
-        self.parents.values_mut().filter(|_| !is_covered).for_each(|parent| parent.skew.overtaken(end));
         let parent = self.parents.entry(link).or_default();
         if has && now.since(parent.called) >= USELESS || now < self.breaker.open_until() {
             out.frames(link, Signal::DISMISSAL.frames());
@@ -94,7 +86,6 @@ impl Calls {
     pub fn fed_as_usual(&mut self, link: LinkId, end: Seq, is_covered: bool, out: &mut Outbox) {
         if is_covered {
             self.race.covered(end);
-            self.parents.values_mut().for_each(|parent| parent.skew.fed_as_usual(end, out.now));
         }
         self.reached(link, end, out);
     }
@@ -128,11 +119,8 @@ impl Calls {
     }
 
     /// Notes that this node has all that it needs of the flight that ends there.
-    pub fn have(&mut self, end: Seq, now: Time) {
-        for parent in self.parents.values_mut() {
-            parent.wanted.remove(&end);
-            parent.skew.have(end, now);
-        }
+    pub fn have(&mut self, end: Seq) {
+        self.parents.values_mut().for_each(|parent| _ = parent.wanted.remove(&end));
         if end > self.floor && self.had.insert(end) && self.had.len() > MOST_HAD {
             self.floor = self.had.pop_first().unwrap_or(self.floor);
         }

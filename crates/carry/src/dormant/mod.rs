@@ -1,7 +1,7 @@
 //! Dormant feeds, which take a flight round a relay that is dead, slow or withholding, with no new plan.
 //!
 //! The parent of such a feed keeps each parcel for a moment, and sends only a *notice* that it has the flight. A child
-//! that still lacks the flight when its usual feed should have brought it ([`skew`]) *calls* for it. Mixed packets are
+//! that still lacks the flight [`Feed::GRACE`](rankcast_plan::Feed::GRACE) later *calls* for it. Mixed packets are
 //! interchangeable, so nothing has to be agreed, and the child's usual feed stays as it is.
 //!
 //! Only the first hop of a detour waits. After it, the flight's own trail shows who else must lack it ([`Need`]).
@@ -15,7 +15,6 @@ mod calls;
 mod child;
 mod offers;
 mod race;
-mod skew;
 
 pub(crate) use calls::Calls;
 pub(crate) use child::{Dormant, Need};

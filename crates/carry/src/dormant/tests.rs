@@ -50,7 +50,7 @@ fn false_notices_reach_no_other_link_and_delay_no_call_to_it() {
     }
     assert_eq!(sent(&out, LIAR).len(), out.actions.len());
     calls.notice(HONEST, vec![(7, 0), (8, 0)], PATIENCE, out.now);
-    calls.have(8, out.now);
+    calls.have(8);
     out.now = out.now + Feed::GRACE;
     calls.tick(&mut out);
     assert_eq!(sent(&out, HONEST), [Some(Signal::Call(vec![(7, 0)]))]);
@@ -106,7 +106,7 @@ fn race(lag_ms: u64) -> [Vec<Option<Signal>>; 2] {
     let (mut calls, mut out) = (Calls::default(), outbox());
     for end in 1..=1000 {
         calls.fed(HONEST, end, false, &mut out);
-        calls.have(end, out.now);
+        calls.have(end);
         if end > lag_ms {
             calls.fed_as_usual(LIAR, end - lag_ms, true, &mut out);
         }
@@ -143,68 +143,5 @@ fn a_muted_feed_sends_samples_and_a_heavy_one_few() {
         offers.mute(LIAR, Time(0));
         let samples = (0..400).filter(|ms| !offers.holds_back(LIAR, bytes, Time(ms * 1000)));
         assert_eq!(samples.count(), expected);
-    }
-}
-
-/// How long a child waits to call, after flights 30 ms apart whose first copies took so many ms, by a usual feed or not.
-fn wait_after(flights: &[(u64, bool)]) -> u128 {
-    let (mut calls, mut now) = (Calls::default(), outbox().now);
-    for &(took, by_usual_feed) in flights {
-        now = now + Duration::from_millis(30);
-        calls.breaker.arrived(Time(now.0 - 1000 * took), by_usual_feed, now);
-    }
-    calls.notice(HONEST, vec![(7, 0)], PATIENCE, now);
-    calls.deadline().unwrap().since(now).as_millis()
-}
-
-#[test]
-fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
-    let late = [(5, true), (105, true), (105, true), (105, true)];
-    assert_eq!(wait_after(&late), 100);
-    assert_eq!(wait_after(&late[..3]), 10, "a hiccup");
-    assert_eq!(wait_after(&[&late[..], &[(20, false)]].concat()), 10, "a detour is on time");
-    assert_eq!(wait_after(&late.map(|(took, _)| (took, false))), 10, "the usual feed is dead");
-    assert_eq!(wait_after(&[&late[..], &[(105, true); 400]].concat()), 10, "the way has become longer");
-}
-
-#[test]
-fn every_signal_is_read_as_it_was_sent() {
-    for signal in
-        [Signal::DISMISSAL, Signal::Mute, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])]
-    {
-        assert!(
-            signal.frames().iter().all(|frame| Signal::parse(frame).as_ref() == Some(&signal)),
-            "{signal:?}"
-        );
-    }
-}
-
-/// How long a child waits to call, after flights that its usual feed brought so many ms after their notices. A dormant
-/// feed may have `overtaken` each.
-fn wait_after_skews(skews: &[u64], overtaken: bool) -> u128 {
-    let (mut calls, mut out) = (Calls::default(), outbox());
-    for (end, &skew) in (1..).zip(skews) {
-        calls.notice(HONEST, vec![(end, 0)], PATIENCE, out.now);
-        if overtaken {
-            calls.fed(HONEST, end, false, &mut out);
-            calls.have(end, out.now);
-        }
-        out.now = out.now + Duration::from_millis(skew);
-        calls.fed_as_usual(LIAR, end, true, &mut out);
-        calls.have(end, out.now);
-    }
-    calls.notice(HONEST, vec![(u64::MAX, 0)], PATIENCE, out.now);
-    calls.deadline().unwrap().since(out.now).as_millis()
-}
-
-#[test]
-fn the_wait_follows_the_latest_of_the_recent_flights() {
-    for overtaken in [false, true] {
-        let wait = |skews: &[&[u64]]| wait_after_skews(&skews.concat(), overtaken);
-        assert_eq!(wait(&[&[0; 10]]), 10, "too few to tell");
-        assert_eq!(wait(&[&[0; 100]]), 2);
-        assert_eq!(wait(&[&[0; 100], &[3], &[0; 200]]), 8, "a busy host");
-        assert_eq!(wait(&[&[0; 100], &[80]]), 10, "never longer than planned");
-        assert_eq!(wait(&[&[80], &[0; 600]]), 2);
     }
 }

@@ -212,7 +212,7 @@ impl Transit {
         relay.tallies.emitted += batches;
         relay.tallies.enough += batches;
         relay.out.count(Counter::Handled, batches);
-        relay.calls.have(end, relay.out.now);
+        relay.calls.have(end);
     }
 
     /// Makes every emission that is due. Parents come first, so one stage's may set off the next.
@@ -238,7 +238,7 @@ impl Transit {
             }
         }
         if self.pools.iter().flatten().all(Option::is_none) && self.vetting.take().is_some() {
-            relay.calls.have(self.terms.header().seqs().end, relay.out.now);
+            relay.calls.have(self.terms.header().seqs().end);
         }
     }
 
