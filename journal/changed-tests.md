@@ -298,3 +298,11 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 | `waits` in `cadence.rs`, and the heap's tests | They name the earlier constant, and use the program's new allocator | The same assertions |
 
 All other hunks follow a changed type, signature or comment, or only add cases.
+
+## Expected failures that moved with the traffic
+
+Nobody but their author has read these yet.
+
+- The false report after a merge into a sparse feed showed on one of seeds 31 to 400, and now on none of 31 to 2,000. Nobody mended it. The test now demands no report on the same seeds, and the manual still lists the bug.
+- `kill-while-requests-wait-on-a-second-uplink` no longer fails on its first 64 seeds, and records 178, which does.
+- The unit test of the measured wait before a call went with [that wait](quicker-detours.md#the-childs-wait).

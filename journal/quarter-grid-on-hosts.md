@@ -53,3 +53,16 @@ On one busy host the tunnels' process took 8% of the cores, audits 5, and the cl
 ## After the other changes
 
 **The question.** Idle traffic, receivers' memory, standbys and cut-through have each been timed on a few cores. Together, do they move the rate that those hosts carry?
+
+They about double the rate that keeps up. This is 659fcb4e with link-time optimisation, on other Zen 5 hosts with a round trip of 3 ms, for 6 core-hours. Each row is one run of 12 s.
+
+| batches a second; `within_ms` | worst receiver: p50; p99.9, ms | batches in a flight | a relay; a receiver, µs | hosts' processors | by repair | audits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 250; 50 | 41; 475 | 1.04 | 1,743; 494 | 37 to 68% | 0% | 32,130 |
+| 500; 100 | 82; 672 | 3.1 | 956; 261 | 41 to 71% | 0.02% | 36,165 |
+| 1,000; 250 | 6,527; 12,487 | 5.3 | 1,093; 235 | 70 to 98% | 61% | 27,545 |
+
+At 500 the last two seconds were the slowest, so a longer run must show that it does keep up. The third was again stopped while behind, with 21,271 deliveries missing and none wrong.
+
+Flights were just as small as before, whatever `within_ms` said. A flight's batches share one age, so they had to come within 25 ms. That span is now half of `within_ms`. **It has not been timed,** and is the first thing to run on hosts.
+Next are the audits of a liar that is already named, and then the time that `plan/src/leeway.rs` allows for each batch, which takes no account of cut-through.

@@ -16,6 +16,9 @@ It is now 2 ms and twice the worst that the usual feed has lagged a notice in th
 A flight that the dormant feed brought first is timed until the usual one comes, so a needless call lengthens the wait.
 
 By itself it took a relay's death on seed 1 from 40 to 33, for twice the calls. With no fault there were 0 or 1 calls, as before. A stream's first 32 flights keep the plan's wait.
+
+**This wait lost, and is taken back** (built in 929d2229, reverted in cc3f1f0f). On seed 3 of `reroute-on-a-ring` one batch took 51 ms with it, and the slowest 39 without. That batch came about 0.1 s after the first detours, so we suspect
+that an awake feed lapsed. That was not traced, and may happen with the fixed wait too. This entry's other figures were measured with the shorter wait, and can now be up to 8 ms higher.
 Notices are still shared for up to 10 ms, so flights that are closer than that gain less. Plans still reserve 10 ms, since a busy host goes back to it: flights get no more time to fill.
 
 ## Bytes
