@@ -24,3 +24,7 @@ Such a mesh must choose between 50 ms at a low rate, and a higher rate later. No
 | Always wait for a share of the way's time | It gives up 50 ms on the grid even where the hosts are ample. |
 | Nodes report that they are late, and the source fills its flights | If one node's word is enough, a hostile relay can put every substation past 50 ms. If it takes many, the source settles where nearly that many are overloaded. It also acts only once a queue has built. Not built. |
 | **The stream declares its time, as `within_ms`** | It works from the first batch, and no relay has a say. Fleets that want their commands within 100 ms need it in any case. The default stays 50. |
+
+## Room for a detour
+
+Once flights did linger under random arrivals, `reroute-while-flights-linger` took 50.2 ms on seed 3, with the fixed wait before a call. The forecast of a detour may now use 44 of 50 ms, where it had 46.

@@ -9,7 +9,7 @@ use crate::{Feed, Plan};
 /// Of each millisecond of a stream's `within_ms`, what the forecast may use. The rest is for busy processors and disks.
 const FORESEEN: Duration = Duration::from_micros(720);
 /// What it may use while a flight goes round a failure, which seldom coincides with a slow disk.
-const FORESEEN_ROUND: Duration = Duration::from_micros(920);
+const FORESEEN_ROUND: Duration = Duration::from_micros(880);
 /// A detour that leaves less than this for a commit is late in any case, and so sets no limit.
 const LEAST_COMMIT: Duration = Duration::from_millis(5);
 /// With so many batches, a flight's fixed costs are under a fifth of a relay's work.
