@@ -19,3 +19,16 @@ To try next, in the order of what we expect them to gain:
 2. Commit in one round. That gives every mesh a few milliseconds more in which to linger.
 3. Draw fewer nonces. Ties are most of an idle grid's work.
 4. Take the first lie's audits and proofs off most receivers.
+
+## At cc3f1f0f
+
+Every target is still missed. Each cell is one run's p99.9 in ms, on an idle machine, with the builds in turns.
+
+| | target | rate | 2c40dc51 | now | what stops it |
+| --- | --- | --- | --- | --- | --- |
+| small mesh | 24,000 | 13,500 | 135 | 39 | [The source](source-and-keepers.md), and [memory](cold-memory.md). No higher rate was tried |
+| twelve hops | 12,000 | 7,500 | 504 | 57 | [The first second](first-second.md) |
+| | | 9,000 | | 167 | The same. Later seconds had a p99 of 42 to 51 |
+| tenth of the grid | 1,500 | 300 | | 44 | [Lone flights](lone-flights.md) |
+
+Three runs before these overlapped our own tests, which filled the cores: 9.3 s at 13,500, 5.2 s at 7,500 and 4.1 s at 300. [The whole grid's regression](one-beat.md) is traced, and its main cause mended.
