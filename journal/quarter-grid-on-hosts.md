@@ -66,3 +66,7 @@ At 500 the last two seconds were the slowest, so a longer run must show that it 
 
 Flights were just as small as before, whatever `within_ms` said. A flight's batches share one age, so they had to come within 25 ms. That span is now half of `within_ms`. **It has not been timed,** and is the first thing to run on hosts.
 Next are the audits of a liar that is already named, and then the time that `plan/src/leeway.rs` allows for each batch, which takes no account of cut-through.
+
+## With a wider span
+
+**The question.** By itself, does that span fill the flights, and what does a host then spend its time on? The same 15 hosts can say.
