@@ -85,3 +85,63 @@ their cores' time. The cells are each run's p99.9 in ms, and a semicolon parts t
 | none | | 15, 51, 16 | 56, 25, 16 | 23, 52, 56 | 44, 77, 121 |
 
 At 1% loss, 1,000 a second held three runs of three on the quieter machine, on 2.9 cores. No rate held on both: stray stalls fail runs at every rate.
+
+## The results before 0.3.0
+
+A rate *holds* if every message arrives exactly and in order, and the worst subscriber's p99.9 is within 50 ms. This is the highest
+rate tried, in messages of 48,000 B a second, that held three runs out of three on one machine:
+
+| loss on each link | rankcast | Zenoh | NATS JetStream | rankcast ÷ the better peer |
+| --- | --- | --- | --- | --- |
+| 1% | 500 | none | none | no ratio |
+| 0.1% | 750 | 100 | 50 | 7.5 |
+| none | 750 | 7,000 or more | 1,000 | 0.11 or less |
+
+Rankcast's rates had to hold on every machine that ran them, and a peer's on any one. The lines are not sharp: every system has
+stray slow runs, and rankcast missed the bound in 5 of its 21 runs below the rates shown.
+
+**Where the peers win.** On a clean network Zenoh carries nine times the rate on less CPU, and NATS about the same rate as rankcast. Both have a
+lower median there. At any loss they put two thirds of the bytes on the wire, and Zenoh over TCP needs a third to a seventh of the CPU. At 1% loss both
+still deliver 1,500 a second, with a tail of 0.2 to 0.6 s. Zenoh stores nothing, and neither checks what a relay forwards.
+
+### The curve at 1% loss
+
+The p99.9 of each run in ms, with the mean p50 in brackets. The peers use BBR, and NATS a mirror.
+
+| rate | rankcast | Zenoh | NATS JetStream |
+| --- | --- | --- | --- |
+| 5 | 14, 14, 21 (12) | 65, 62, 54 (22) | 58, 79, 56 (23) |
+| 25 | 20, 14, 103 (12) | 75, 78, 62 (23) | 71, 77, 66 (23) |
+| 100 | 30, 62, 14 (12) | 251, 169, 184 (22) | 193, 182, 306 (23) |
+| 400 | 24, 22, 28 (10) | 260, 341, 268 (19) | 363, 248, 237 (21) |
+| 500 | 16, 13, 31 (10) | | |
+| 750 | 35, 101, 35 (13) | | |
+| 1,000 | 56, 46, 124 (13) | | |
+| 1,500 | 79, 352, 59 (27) | 228, 378, 351 (19) | 518, 576, 474 (24) |
+| 2,000 | 74, 1,089, 253 (59) | | |
+
+At low rates the peers miss narrowly. From 100 a second their tail is Linux's BBR, which all but stops for 200 ms about every 10 s.
+CUBIC has no such stall, but at this loss it cannot carry 100 a second.
+
+### The deciding runs, and their cost
+
+Cores are the servers' and clients' CPU time over the timed part. Wire is IP bytes on the five links, both ways, over one copy of the payload on each.
+A semicolon parts machines.
+
+| loss | system | rate | p99.9, ms | at the next rate | p50, ms | cores | wire |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1% | rankcast | 400 | see above | | 10 | 2.05 | 1.63 |
+| | Zenoh | 400 | see above | | 19 | 0.33 | 1.05 |
+| | NATS | 400 | see above | | 21 | 1.42 | 1.05 |
+| 0.1% | rankcast | 750 | 16, 35, 33; 26, 17, 16 | 1,000: 33, 115, 101; 34, 53, 22 | 11 | 3.6 | 1.57 |
+| | Zenoh, QUIC | 100 | 32, 30, 31; 49, 42, 29, 33, 56, 54 | 125: 253, 44, 101 | 15 | 0.34 | 1.05 |
+| | NATS, republishing, CUBIC | 50 | 40, 40, 37 | 75: 51, 37, 77 | 14 | 0.22 | 1.05 |
+| none | rankcast | 750 | 18, 18, 19 | 1,000: 33, 111, 40; 109, 30, 26 | 10 | 3.4 | 1.57 |
+| | Zenoh, low latency, CUBIC | 7,000 | 30, 28, 43; 42, 31, 42 | 8,000: 56, 63, 114 | 8 | 2.1 | 1.04 |
+| | NATS, republishing, CUBIC | 1,000 | 21, 20, 19; 60, 119, 221 | 1,250: 118, 77, 31 | 7 | 2.6 | 1.04 |
+
+Those runs had 20 s each, or more at low rates, on six 8-core Zen 5 virtual machines.
+
+**The emulator** works on TUN devices, since this kernel has no netem. With bare UDP on all five links (`compare links`, twelve
+runs at each rate), a link's p99.9 is 3 to 15 ms up to 6,000 messages a second, which is a million packets a second in all. It is 4 to 37 ms
+at 8,000, and packets are dropped from 14,000. So Zenoh's clean rate may be the emulator's limit and not its own.

@@ -93,3 +93,16 @@ dead, so the log's own simulation remains the sharper tool. That one missed "mer
 
 No random run found the missing incarnation rule, which needs five steps within a second. The model check finds it at once, and
 a chosen case replays it on the real code.
+
+## The runs behind the manual's figures
+
+Each run is `rankcast lab run scenarios/bench/FILE`, at 2,000 batches of 48,000 B a second, on virtual Zen 5 cores.
+
+| file | cores | result |
+|---|---|---|
+| `keepers.toml` | 8 | The p99 to an acknowledgement is 3.9 to 11.8 ms, over three runs. |
+| `keeper-death.toml` | 8 | The slowest acknowledgement takes 11 to 42 ms, over three runs. |
+| `keeper-refill.toml` | 8 | An empty keeper copies 4.6 GB in 9 s. |
+| `spare.toml`, logs in memory | 8 | A spare has its seat within 30 s. The slowest acknowledgement takes 33 to 39 ms and the slowest delivery 38 to 52, over three runs. |
+| `failover-*.toml`, logs in memory | 8 | The slowest delivery takes 218 to 232 ms, over six runs. |
+| `failover-*-far.toml` | 4, busy | It takes 394 to 605 ms with keepers a 20 ms round trip away. |
