@@ -133,3 +133,12 @@ and `-- 1`. These are medians of three runs of a build no later than 0.2.0, on a
 | receiver, clean, two uplinks that are each enough | 46 | 80 |
 
 Whole meshes are in [Performance](../docs/performance.md).
+
+## A frame's bytes
+
+| bytes | field |
+|---|---|
+| 1 | version (2 bits), kind (2 bits) and generation (4 bits) |
+| 1 | the index of the first packet, or of the manifest's shard |
+| 4 | the parcel's serial |
+| the rest | packets, parity, a shard, the roots of parts, or a request for a top-up |

@@ -241,3 +241,9 @@ that part of one whole feed with top-ups. Goodput is over the same bounds with n
 
 The last row is for one layout. A stream that must give up spares is laid out up to three times.
 On ten times the grid, a plan around a dead relay takes 66 to 84 ms (`ten_times -- --ignored`). A receiver takes one up in 0.2 ms there, and 0.07 ms on the grid (`takes_a_change`).
+
+## Figures
+
+Mixing puts 1.3 and 1.9 times as many bytes through `scenarios/bench/butterfly.toml` and `combination.toml` as the best forwarding could (`rankcast lab run`, on a busy 32-core Zen 5). The code, spares and evidence then take about half of those bytes.
+
+On seeded meshes of narrow links, plans reach a median of 92 to 95% of the optimal rate, and 83% at worst (`cargo test --release -p rankcast-plan capacity -- --ignored --nocapture`).

@@ -106,3 +106,12 @@ Each run is `rankcast lab run scenarios/bench/FILE`, at 2,000 batches of 48,000 
 | `spare.toml`, logs in memory | 8 | A spare has its seat within 30 s. The slowest acknowledgement takes 33 to 39 ms and the slowest delivery 38 to 52, over three runs. |
 | `failover-*.toml`, logs in memory | 8 | The slowest delivery takes 218 to 232 ms, over six runs. |
 | `failover-*-far.toml` | 4, busy | It takes 394 to 605 ms with keepers a 20 ms round trip away. |
+
+## A segment's frames
+
+| frame | holds |
+|---|---|
+| first | the format version (2), deployment, stream, charters, publishers' table and the previous segment's index |
+| entry | a charter, or a signed flight, with the histories before and after it |
+| reset | a peer's table and charter, if this keeper's whole log had expired |
+| state | the disk's id, the fence, and the commit and expiry marks |
