@@ -301,7 +301,7 @@ All other hunks follow a changed type, signature or comment, or only add cases.
 
 ## Expected failures that moved with the traffic
 
-Nobody but their author has read these yet.
+A second reader found the first stricter, though it leaves that bug with no expected failure, and the second as strict. The revert in the third also removed two other tests of dormant feeds.
 
 - The false report after a merge into a sparse feed showed on one of seeds 31 to 400, and now on none of 31 to 2,000. Nobody mended it. The test now demands no report on the same seeds, and the manual still lists the bug.
 - `kill-while-requests-wait-on-a-second-uplink` no longer fails on its first 64 seeds, and records 178, which does.

@@ -70,3 +70,13 @@ Next are the audits of a liar that is already named, and then the time that `pla
 ## With a wider span
 
 **The question.** By itself, does that span fill the flights, and what does a host then spend its time on? The same 15 hosts can say.
+
+It fills them, and gains nothing. This is 404997f3, one run of 12 s each, for 6 core-hours. Every promise held.
+
+| batches a second; `within_ms` | worst receiver: p50; p99.9, ms | batches in a flight | a relay; a receiver, µs | by repair |
+| --- | --- | --- | --- | --- |
+| 100; 50 | 37; 61 | 1.0 | 2,747; 625 | 0% |
+| 500; 100 | 92; 377 | 3.5 | 952; 240 | 0% |
+| 1,000; 250 | 5,253; 10,430 | 13.9 | 1,126; 231 | 64% |
+
+The last ran first, on new machines, and fell behind within its first second. A full host then spent 41% in the kernel, and 8% on new pages. [The whole grid](whole-grid-on-hosts.md) has the leads.

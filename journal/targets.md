@@ -32,3 +32,19 @@ Every target is still missed. Each cell is one run's p99.9 in ms, on an idle mac
 | tenth of the grid | 1,500 | 300 | | 44 | [Lone flights](lone-flights.md) |
 
 Three runs before these overlapped our own tests, which filled the cores: 9.3 s at 13,500, 5.2 s at 7,500 and 4.1 s at 300. [The whole grid's regression](one-beat.md) is traced, and its main cause mended.
+
+## At 0.5.0
+
+[The manual](../docs/performance.md) has three runs of each rate, and [the release's timings](release-timings.md) the ratios and the peers.
+
+| | target | measured | what stops it |
+| --- | --- | --- | --- |
+| small mesh | 24,000 | 13,500 misses in all three runs. So the single run above, at 39 ms, was a lucky one. In turns, 0.4.0 took 3.1, 6.3 and 7.5 s | Processors 85 to 97% full, and dormant feeds that send 3.5 to 7 GB |
+| twelve hops | 12,000 | 6,000 takes 63 to 100 ms | The first second. Later ones have a p99 of 37 to 45 |
+| tenth of the grid | 1,500 | 300, in one run of three | The first two seconds, and lone flights |
+| whole grid on one machine | 60, at a median of 100 ms | 18, at 111 to 129 ms | Lone flights: 63 to 77% of the processors |
+| 90% of the best past the limit | | missed | [Repair takes over, and stays](whole-grid-on-hosts.md#leads-none-of-them-proven) |
+| whole grid on hosts | 1,000 within 50 ms; 2,000 kept up | 100 within 100 ms; 500 kept up | [The way's length, and processor time](whole-grid-on-hosts.md#what-stops-each-target) |
+| the log's nemesis | 10,000 new seeds | all held: 7,400,000 to 7,409,999, half of them with failover | |
+| failover at 2,000 a second, the slowest batch | 300 ms; 500 with far keepers | cut off: 211 to 218; 408 to 416. Frozen, with far keepers: 405 to 407. Three runs each | |
+| `order/heads` and `subscribe` | smaller than in 0.4.0 | 2,068 lines for 1,777, and 1,293 for 1,255 | Joined nonces take 190 lines, the stream clock with format 4's support 46 more than what it replaced, and `--exec` 70 |
