@@ -145,3 +145,36 @@ fn a_muted_feed_sends_samples_and_a_heavy_one_few() {
         assert_eq!(samples.count(), expected);
     }
 }
+
+/// How long a child waits to call, after flights 30 ms apart whose first copies took so many ms, by a usual feed or not.
+fn wait_after(flights: &[(u64, bool)]) -> u128 {
+    let (mut calls, mut now) = (Calls::default(), outbox().now);
+    for &(took, by_usual_feed) in flights {
+        now = now + Duration::from_millis(30);
+        calls.breaker.arrived(Time(now.0 - 1000 * took), by_usual_feed, now);
+    }
+    calls.notice(HONEST, vec![(7, 0)], PATIENCE, now);
+    calls.deadline().unwrap().since(now).as_millis()
+}
+
+#[test]
+fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
+    let late = [(5, true), (105, true), (105, true), (105, true)];
+    assert_eq!(wait_after(&late), 100);
+    assert_eq!(wait_after(&late[..3]), 10, "a hiccup");
+    assert_eq!(wait_after(&[&late[..], &[(20, false)]].concat()), 10, "a detour is on time");
+    assert_eq!(wait_after(&late.map(|(took, _)| (took, false))), 10, "the usual feed is dead");
+    assert_eq!(wait_after(&[&late[..], &[(105, true); 400]].concat()), 10, "the way has become longer");
+}
+
+#[test]
+fn every_signal_is_read_as_it_was_sent() {
+    for signal in
+        [Signal::DISMISSAL, Signal::Mute, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])]
+    {
+        assert!(
+            signal.frames().iter().all(|frame| Signal::parse(frame).as_ref() == Some(&signal)),
+            "{signal:?}"
+        );
+    }
+}
