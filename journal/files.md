@@ -17,5 +17,12 @@ On the mesh of `init` and 4 cores, in one run, 100 KB was in place at both recei
 
 ## Whose reply it is
 
-A receiver has one reply to each batch, so a `subscribe --reply` that got to a file's last piece first made `file send --wait` fail with the file in place. `subscribe` now leaves pieces unanswered.
-A reply for each consumer would also cover programs that use a library, but would change receipts' letters and every client's call. That was not built.
+A receiver has one reply to each batch, so a `subscribe --reply` that got to a file's last piece first made `file send --wait` fail with the file in place. Leaving pieces unanswered in `subscribe` did nothing for programs that use a library.
+So the receiver now drops a reply to a piece unless it is from `files`.
+
+| design | why, or why not |
+| --- | --- |
+| a reply for each consumer | it changes receipts' letters and every client's call |
+| refuse the reply with an error | a program that answers every batch would stop at the first file, and take no more commands |
+| remember the pieces that were sent | a client repeats its reply across the receiver's restart, which forgets them |
+| **read the batch from the log** | it holds across restarts. It is skipped for batches that the consumer was sent since its last piece, which is every usual reply in a stream without files. Its cost was not measured |

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub use inbox::{Inbox, Verdict};
 pub use outgoing::Outgoing;
 
+/// The consumer that receives files. No other's reply to a piece counts.
+pub const CONSUMER: &str = "files";
 /// The largest file.
 pub const MAX_FILE_BYTES: u64 = 1 << 30;
 /// With its head, a piece is no larger than a stream's usual batch of 48,000 B.

@@ -2,10 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
     task::Context,
 };
 
 use rankcast_client::proto::{self, event, start};
+use rankcast_embed::{Delivery, Feed, Start};
+use rankcast_files::Piece;
 use rankcast_node::{
     Handle,
     consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent},
@@ -21,6 +24,7 @@ use tonic::{Code, Status};
 use crate::{
     access::Identity,
     lanes::{ask, failure},
+    subscribe,
 };
 
 const _: () = assert!(rankcast_client::MAX_REPLY_BYTES == MAX_REPLY_BYTES);
@@ -80,7 +84,11 @@ impl Consuming {
         {
             let next = match kind {
                 Some(event::Kind::Batch(batch)) => {
-                    sent.entry(stream).or_default().add(batch.seq..batch.seq + 1, batch.history);
+                    let sent = sent.entry(stream).or_default();
+                    sent.add(batch.seq..batch.seq + 1, batch.history);
+                    if Piece::parse(&batch.payload).is_some() {
+                        sent.last_piece = Some(batch.seq);
+                    }
                     continue;
                 }
                 &Some(
@@ -153,11 +161,30 @@ pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyReq
         return Err(Status::invalid_argument(format!("a reply holds {MAX_REPLY_BYTES} bytes at most")));
     }
     consumers.may_reply(&holder, &stream, seq).map_err(status)?;
+    // An error would stop a program that answers every batch, again at each of its starts.
+    if holder.name.to_lowercase() != rankcast_files::CONSUMER
+        && !consumers.is_plain(&holder.name, &stream, seq)
+        && is_piece(node, &stream, seq).await.map_err(subscribe::status)?
+    {
+        return Ok(());
+    }
     // A copy, or it would keep its connection's whole buffer.
     let reply = Reply { seq, consumer: holder.name.to_lowercase(), payload: payload.to_vec().into() };
     match ask(node, lane, |ticket| Request::Reply { ticket, reply }).await? {
         Answer::Replied(taken) => taken.map_err(Status::already_exists),
         other => Err(failure(other)),
+    }
+}
+
+/// Whether the log has a piece of a file at this number. A reply may be to a batch that an earlier run of the node sent.
+async fn is_piece(node: &Handle, stream: &str, seq: u64) -> Result<bool, rankcast_embed::Error> {
+    let mut feed = Feed::new(node, [(stream, Start::At { deployment: node.mesh().deployment, next: seq })])?;
+    loop {
+        match poll_fn(|context| feed.poll_recv(context)).await?.delivery {
+            Delivery::Batch { batch, .. } => return Ok(Piece::parse(batch.payload()).is_some()),
+            Delivery::Gap { seqs, .. } if seqs.contains(&seq) => return Ok(false),
+            _ => {}
+        }
     }
 }
 

@@ -248,7 +248,7 @@ fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
     }
 }
 
-fn status(error: rankcast_embed::Error) -> Status {
+pub fn status(error: rankcast_embed::Error) -> Status {
     match error {
         // Calls that their clients have given up in an outage hold their places until the connections are closed.
         rankcast_embed::Error::Refused(reason) if reason.starts_with(NO_ROOM) => Status::unavailable(reason),

@@ -16,6 +16,8 @@ pub struct Sent {
     pub next: Seq,
     /// The batches among it.
     pub runs: Vec<Run>,
+    /// The last of them that is a piece of a file.
+    pub last_piece: Option<Seq>,
 }
 
 impl Sent {
@@ -34,21 +36,30 @@ pub(super) struct Handed {
     runs: Vec<Run>,
     /// The number after the last batch or gap.
     next: Seq,
+    /// The latest numbers, among which there was no piece of a file.
+    plain: std::ops::Range<Seq>,
 }
 
 impl Handed {
     /// As far as an earlier run of the node has shown it.
     pub fn restore(taken: &Receipt) -> Self {
-        Self { runs: taken.runs.clone(), next: taken.next }
+        Self { runs: taken.runs.clone(), next: taken.next, plain: 0..0 }
+    }
+
+    /// Whether the batch is known to be no piece of a file.
+    pub fn is_plain(&self, seq: Seq) -> bool {
+        self.plain.contains(&seq)
     }
 
     pub fn add(&mut self, sent: Sent) {
+        self.plain = sent.last_piece.map_or(self.plain.start, |seq| seq + 1)..sent.next;
         self.next = sent.next;
         sent.runs.into_iter().for_each(|run| self.add_run(run));
     }
 
     /// A subscription begins at `next`. What earlier ones were handed from there on may now come as a gap.
     pub fn rewind(&mut self, next: Seq, history: History) {
+        self.plain = next..next;
         self.runs.retain(|run| run.seqs.start < next);
         if let Some(last) = self.runs.last_mut().filter(|last| last.seqs.end > next) {
             (last.seqs.end, last.history) = (next, history);

@@ -59,6 +59,11 @@ impl Consumers {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
     }
 
+    /// Whether what the consumer has lately been sent shows that a batch is no piece of a file.
+    pub fn is_plain(&self, name: &str, stream: &str, seq: Seq) -> bool {
+        self.0.consumers.read(|table| table.is_plain(name, stream, seq))
+    }
+
     /// A lane that is too busy for this hears at the next acknowledgement, which clients repeat.
     fn tell_lane(&self, consumer: &str, stream: &str, receipt: Option<Receipt>) {
         let Some(lane) = lock(&self.0.view).mesh.stream_named(stream).map(Lane::Stream) else { return };

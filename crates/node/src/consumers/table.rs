@@ -194,6 +194,11 @@ impl Table {
             .map(drop)
     }
 
+    pub fn is_plain(&self, name: &str, stream: &str, seq: Seq) -> bool {
+        let entry = self.entries.get(&name.to_lowercase());
+        entry.and_then(|it| it.handed.get(&stream.to_lowercase())).is_some_and(|it| it.is_plain(seq))
+    }
+
     pub fn open(
         &mut self,
         holder: &Holder,

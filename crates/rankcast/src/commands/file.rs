@@ -8,13 +8,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rankcast_client::{Client, Event, Kind, Publisher, Start, Subscriber, Unconfirmed, Wait, clock};
-use rankcast_files::{Inbox, Outgoing, Piece};
+use rankcast_files::{CONSUMER, Inbox, Outgoing, Piece};
 use tokio::{task::spawn_blocking, time::interval};
 use tracing::warn;
 
 use crate::{block_on, connect::TlsArgs};
 
-const CONSUMER: &str = "files";
 /// The reply to a file's last piece, unless that says what went wrong.
 const IN_PLACE: &str = "the file is in place";
 /// A crash repeats at most this much.

@@ -62,7 +62,6 @@ fn a_consumer_that_replies_to_commands_leaves_a_files_confirmation_alone() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: another consumer's reply")]
 async fn a_program_that_replies_to_every_batch_leaves_a_files_confirmation_alone() {
     let grid = Grid::running();
     grid.write("relay.set", "x");
@@ -70,7 +69,7 @@ async fn a_program_that_replies_to_every_batch_leaves_a_files_confirmation_alone
     let mut echo =
         Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("echo");
     while !matches!(echo.next().await.unwrap().kind, Kind::Batch(_)) {}
-    _ = echo.consumer().unwrap().reply("north", 1, "done".into()).await;
+    echo.consumer().unwrap().reply("north", 1, "done".into()).await.unwrap();
     let _receiving = grid.spawn("file receive receiver-1 in");
-    assert!(sender.wait().success(), "known bug: another consumer's reply stands for the file's");
+    assert!(sender.wait().success(), "another consumer's reply stands for the file's");
 }

@@ -51,9 +51,8 @@ impl Sink for Exec {
                 status.success(),
                 "batch {seq} of stream {stream} is not acknowledged, as the command ended with {status}"
             );
-            // The command has acted, so it must not run again for want of a reply. A file's is for `file receive` to give.
+            // The command has acted, so it must not run again for want of a reply.
             if let Some(consumer) = replier
-                && rankcast_files::Piece::parse(&batch.payload).is_none()
                 && let Err(error) =
                     tokio::runtime::Handle::current().block_on(consumer.reply(stream, seq, output.into()))
             {
