@@ -35,7 +35,7 @@ One run each, at 350 a second. The lab killed the processes, so no disk lost pow
 | fault | the slowest batch, by region |
 | --- | --- |
 | every node of a region in the middle is killed | 250 ms anywhere |
-| every node on a host with two writers and three keepers is killed for 10 s, in 20 s | For the busiest stream, 311 ms in the median region and 401 at most, but for one other region, r46, which had batches over 1 s late on five streams. The worst receiver waited 12.5 s. We did not find out whether r46 had another way |
+| every node on a host with two writers and three keepers is killed for 10 s, in 20 s | Both standbys took over within 0.16 s. For the busiest stream, 311 ms in the median region and 401 at most, but for r46, which had batches a second late for a reason that we did not find. One stream was over 1 s late in every region, and up to 12.5 s: its writer and its standby both link only to the two relays on that host |
 | a region is cut off for 20 s, in 45 s | It caught up 14 s after the cut. Elsewhere five streams had a median region's worst of 172 to 188 ms, and 557 at most. The busiest had 573, and over 1 s in one neighbour |
 
 So others wait longer than the 300 ms of a failover and the 50 of a relay's failure.
