@@ -6,6 +6,39 @@
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
 
+### 404997f3: one run of 14 broke, by a race in the recorder
+
+The check of 404997f3 had 13 of 14 runs hold. **One broke:** a sealed stream with random crashes, takeovers, new keys and backups, on seed 46573802. Its records were lost, and three findings are all that we have.
+The command line's subscriber got batch 2 at position 1, nine requests were never acknowledged, and the recorder of `publish` failed on a line of output for which it had no request.
+
+One race in the judge that is outside this repository explains all three. Two of its threads start `publish` and `subscribe` together. Each appended its process to one list, and then took the list's last entry.
+So the publisher's thread could get the subscriber's process. It then took one line of that output and failed, while its batches went to an input that nobody read.
+
+| what we tried | outcome |
+| --- | --- |
+| The unchanged function, from two threads on busy cores | the wrong process in 5 of 2,000 starts |
+| The same, once each thread keeps its own process | 0 of 2,000 |
+| Four unsealed runs on 572f9adc, with 0.3 s put between the two steps | The recorder failed on the same line in all four. Two had exactly the three findings |
+
+We first suspected a `passed` event, which the recorder ignores, and a line that `publish` cut in two. But that run addresses nothing, and its lines are base64. `publish` prints one line for each batch, and the client refuses any event that is out of order.
+Without the records this stays an inference. The judge's sealed runs were lost with them and written again, so that seed no longer draws the same faults.
+
+No rule was eased. A run now also breaks if a recorder or a fault's thread fails, if `publish` prints any other line, or if a stream carries nothing.
+
+A model that wrote none of the product then made 15 runs on 572f9adc, which has the same code, without link-time optimisation. They ran four at a time on 7 cores, with seeds from 51090101.
+
+| what ran | held |
+| --- | --- |
+| `checker/run`, and with `--commands`, which judged 4,392 receipts | 2 of 2 |
+| 50 s of random faults: takeovers and blackouts, liars and keys, full and failing disks, clocks, bad links, and edits with restarts of logs | 6 of 6 |
+| Sealed streams with new keys. One run turns sealing on and off. In the other, no keeper's file may hold a batch in clear | 2 of 2 |
+| A consumer with `--exec` that is stopped or killed, and resumes at any receiver | 1 of 1 |
+| A `within_ms` of 150, sealed; of 250, with liars, who were named within 0.83 s; and of 250, with tiny batches and stopped clocks | 3 of 3 |
+| Keepers write over expired segments at 400 sealed batches a second, and the whole log dies three times | **0 of 1** |
+
+The last broke no promise, but failed its own condition that a segment be written over. The host's load average was over 70, a batch took up to 49 s, the standby and the writer kept taking over from each other, and only 6,345 batches were acknowledged.
+Alone on those cores, the same seed acknowledged 28,268, wrote over segments, and held.
+
 ### After d152e5c8: cut-through, spares, soft state and hold-offs
 
 A model that wrote none of it had half an hour, on 2 and then 10 cores. It read the main diffs, listed what each redesign promises, and aimed runs at that, with seeds from 2318003.
