@@ -123,6 +123,29 @@ We first blamed full sockets, and tried a rest that begins at 0.1 s (f1c3ff6e, r
 
 Copying 36 s of log in 27 s beside the stream takes 224 MB/s, and by estimate 3.6 of these 4 cores. A spare that began 20 s into the log would need 160 MB/s, as the rest expires before it is seated. That was not built.
 
+## On an idle machine, at 1ad3b49b
+
+These ran on 32 idle Zen 3 cores, with new seeds, and with all keepers on one virtual disk. Each figure is a run's slowest delivery, in ms. **All 24 met their aim,** and nothing was missing.
+
+| the writer is | keepers near (300) | keepers far (500) |
+| --- | --- | --- |
+| killed | 257, 256, 235 | 439, 432, 427 |
+| killed with a keeper | 287, 249, 256 | 427, 447, 420 |
+| cut off | 231, 247, 239 | 471, 429, 474 |
+| frozen | 235, 241, 242 | 454, 426, 445 |
+
+In the second that begins 2 s after the fault, the p99 was 13 to 20 ms, and 60 to 79 with far keepers. So the backlog was gone.
+
+The spare had its seat within 30 s in all nine runs. Its other aim, that no acknowledgement takes over 50 ms, is stopped by the disk that four keepers shared, as two controls show:
+
+| `spare.toml` | each run's slowest acknowledgement, ms |
+| --- | --- |
+| on that disk | **62, 153, 201, 207, 210, 1,354** |
+| on that disk, with no fault | 39, **122, 680** |
+| with logs in memory | 26, 27, 31 |
+
+In the worst run a delivery took 5.3 s, which we did not trace. We had no machine with a disk for each keeper.
+
 ## As built: invitations and waits
 
 With `failover = "auto"`, the writer sends each keeper a keep-alive every 50 ms. A keeper that has heard nothing from it for 150 ms and a round trip *invites* the standbys that it hears, and until then refuses their own claims.
