@@ -2,8 +2,7 @@
 //!
 //! Reading is a tenth of a frame's cost, so the sockets are emptied first, and the kernel's small buffer
 //! has to cover only the time off the core. Messages wait their turn too. Their sender slows down once
-//! they wait long, so they take only the time that the live feed leaves, and a late heartbeat shows a lane that it is
-//! overloaded. Pulses and handshakes never wait.
+//! they wait long, so they take only the time that the live feed leaves. Pulses and handshakes never wait.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -108,13 +107,19 @@ impl Entry {
 /// Entries in their order of arrival. Runs and messages each have a budget of bytes, which the last may overdraw.
 pub(crate) struct Backlog {
     entries: VecDeque<Entry>,
-    room_for_runs: isize,
+    run_bytes: usize,
+    most_run_bytes: usize,
     room_for_messages: isize,
 }
 
 impl Backlog {
     pub fn new(runs: usize, messages: usize) -> Self {
-        Self { entries: VecDeque::new(), room_for_runs: runs as isize, room_for_messages: messages as isize }
+        Self {
+            entries: VecDeque::new(),
+            run_bytes: 0,
+            most_run_bytes: runs,
+            room_for_messages: messages as isize,
+        }
     }
 
     /// Whether a link gets such datagrams at once.
@@ -124,10 +129,10 @@ impl Backlog {
 
     /// Gives the run back if there is no room.
     pub fn offer(&mut self, run: Run) -> Result<(), Run> {
-        if self.room_for_runs <= 0 {
+        if self.run_bytes >= self.most_run_bytes {
             return Err(run);
         }
-        self.room_for_runs -= run.weight as isize;
+        self.run_bytes += run.weight;
         match self.entries.back_mut() {
             Some(Entry::Run(last)) if last.has_room_for(&run) => {
                 last.reads.extend(run.reads);
@@ -156,7 +161,7 @@ impl Backlog {
     /// What to work on next.
     pub fn next(&mut self) -> Option<Entry> {
         self.entries.pop_front().inspect(|entry| match entry {
-            Entry::Run(_) => self.room_for_runs += entry.weight() as isize,
+            Entry::Run(_) => self.run_bytes -= entry.weight(),
             Entry::Message(_) => self.room_for_messages += entry.weight() as isize,
         })
     }
@@ -175,6 +180,10 @@ impl Backlog {
             }
         }
         taken
+    }
+
+    pub fn run_bytes(&self) -> usize {
+        self.run_bytes
     }
 
     pub fn is_empty(&self) -> bool {

@@ -80,6 +80,7 @@ impl<O: Clone> Worker<O> {
         let Some(Running { start, machine, out, deadline }) = self.lanes.get_mut(&lane) else { return };
         out.io.lag = self.lag;
         out.io.dropped_at = self.ports.dropped_at;
+        out.io.overloaded_until = self.load.overloaded_until();
         let mut next = Some(input);
         while let Some(input) = next {
             host.handle(machine.as_mut(), input, out);
@@ -116,7 +117,6 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, lane, topic, bytes, carriage } => {
                         let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
                         host.spend(Work::Output, 1, len);
-                        let Some(message) = self.ports.trail(message, out.io.now) else { continue };
                         if self.index == 0 {
                             self.outgoing.push(message);
                         } else if !host.offer(0, Mail::Links(LinkMail::Send(message)), Class::Messages, len) {

@@ -18,6 +18,7 @@ mod lag;
 mod lanes;
 mod links;
 mod mail;
+mod overload;
 mod placement;
 mod ports;
 mod read;

@@ -9,7 +9,7 @@ use rankcast_wire::{Counter, Identity, Lane, Topic};
 
 use crate::{
     BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run, backlog::Backlog,
-    feeds::Feeds, lanes::Running, ports::Ports,
+    feeds::Feeds, lanes::Running, overload::Load, ports::Ports,
 };
 
 pub(crate) struct Worker<O> {
@@ -24,6 +24,7 @@ pub(crate) struct Worker<O> {
     pub outgoing: Vec<Message>,
     /// See [`crate::lag`].
     pub lag: Duration,
+    pub load: Load,
 }
 
 impl<O: Clone> Worker<O> {
@@ -33,8 +34,8 @@ impl<O: Clone> Worker<O> {
         let feeds = Feeds::new(&identity, &placement, index);
         let frames = frames.max(feeds.backlog_bytes().min(identity.room));
         let backlog = Backlog::new(frames, Class::Messages.budget(role, identity.room));
-        let (lanes, outgoing, lag) = Default::default();
-        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, lag }
+        let (lanes, outgoing, lag, load) = Default::default();
+        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, lag, load }
     }
 
     pub fn runs(&self, lane: Lane) -> bool {
@@ -85,6 +86,7 @@ impl<O: Clone> Worker<O> {
     /// Gives a lane the frames in a run.
     pub fn open(&mut self, run: Run, host: &mut dyn Host<O>) {
         let (link, count) = (run.link, run.count());
+        self.load.opened(run.reached, self.backlog.run_bytes(), host.now());
         let lane = run.lane().filter(|lane| self.lanes.contains_key(lane));
         match lane.and_then(|lane| Some((lane, self.ports.open(lane, run, host)?))) {
             None => host.count(Counter::Stray, count),

@@ -52,6 +52,8 @@ pub struct Outbox {
     pub lag: std::time::Duration,
     /// When the node last found that it had dropped frames, as it could not keep up with them.
     pub dropped_at: Option<Time>,
+    /// See [`Outbox::is_overloaded`].
+    pub overloaded_until: Time,
     /// For nonces.
     pub entropy: Entropy,
     /// The lane that writes here.
@@ -71,11 +73,17 @@ impl Outbox {
             wall: 0,
             lag: Default::default(),
             dropped_at: None,
+            overloaded_until: Time(0),
             entropy,
             lane,
             actions: Vec::new(),
             counters: Counters::default(),
         }
+    }
+
+    /// Whether frames come faster than this lane's thread can take them.
+    pub fn is_overloaded(&self) -> bool {
+        self.now < self.overloaded_until
     }
 
     /// Sends frames.
