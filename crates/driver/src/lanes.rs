@@ -117,6 +117,7 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, lane, topic, bytes, carriage } => {
                         let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
                         host.spend(Work::Output, 1, len);
+                        let Some(message) = self.ports.trail(message, out.io.now) else { continue };
                         if self.index == 0 {
                             self.outgoing.push(message);
                         } else if !host.offer(0, Mail::Links(LinkMail::Send(message)), Class::Messages, len) {

@@ -9,9 +9,9 @@ use std::{
 use bytes::Bytes;
 use rankcast_link::{Channel, MAX_BATCH_BYTES, Throttle};
 use rankcast_topology::{LinkId, StreamId};
-use rankcast_wire::{Lane, Time, earliest};
+use rankcast_wire::{Counter, Lane, Time, Topic, earliest};
 
-use crate::{Host, LinkMail, Mail, Route, Run, Work, mail::Up};
+use crate::{Class, Host, LinkMail, Mail, Message, Route, Run, Work, mail::Up};
 
 /// After a pause this long in a worker's frames, their link may have gone over to the slow watch of an idle one.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -36,6 +36,8 @@ struct Port<O> {
     channel: Channel,
     /// For the streams that the neighbour has granted credit for.
     throttles: BTreeMap<StreamId, Throttle>,
+    /// The messages that wait behind those, each with when it came.
+    trailing: Vec<(Time, StreamId, Message)>,
     waiting: VecDeque<Waiting>,
     /// When frames last came or went.
     used: Time,
@@ -67,6 +69,7 @@ impl<O> Ports<O> {
                 link,
                 channel,
                 throttles: BTreeMap::new(),
+                trailing: Vec::new(),
                 waiting: VecDeque::new(),
             }),
         );
@@ -146,6 +149,19 @@ impl<O> Ports<O> {
         self.timers.extend(port.release(now, host).map(|at| (at, link)));
     }
 
+    /// Keeps a heartbeat behind the frames that wait for credit, since its lateness is how the neighbour learns of that queue.
+    /// Any other message is handed back.
+    pub fn trail(&mut self, message: Message, now: Time) -> Option<Message> {
+        if let (Topic::Head, Lane::Stream(stream)) = (message.topic, message.lane)
+            && let Some(port) = self.up.get_mut(&message.link)
+            && port.throttles.get(&stream).is_some_and(|throttle| throttle.held_since().is_some())
+        {
+            port.trailing.push((now, stream, message));
+            return None;
+        }
+        Some(message)
+    }
+
     /// Sends the frames whose time has come.
     pub fn release(&mut self, host: &mut dyn Host<O>) {
         if self.timers.is_empty() {
@@ -191,6 +207,14 @@ impl<O> Port<O> {
             while let Some(frames) = throttle.release(sealed.wrapping_add(unsealed as u32), grant, now) {
                 unsealed += frames.len();
                 self.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
+            }
+            let held_since = throttle.held_since().unwrap_or(Time::NEVER);
+            for (.., message) in
+                self.trailing.extract_if(.., |(came, of, _)| *of == stream && *came < held_since)
+            {
+                let len = message.bytes.len();
+                let passed = host.offer(0, Mail::Links(LinkMail::Send(message)), Class::Messages, len);
+                host.count(Counter::MessagesDropped, (!passed).into());
             }
         }
     }

@@ -90,6 +90,11 @@ impl Throttle {
         self.held.pop_front().map(|(_, frames)| frames)
     }
 
+    /// When the oldest frames that wait were offered.
+    pub fn held_since(&self) -> Option<Time> {
+        self.held.front().map(|&(offered, _)| offered)
+    }
+
     /// When to try [`Throttle::release`] again, if any frames wait.
     pub fn deadline(&self) -> Option<Time> {
         self.held.front().map(|_| self.looked + POLL)
