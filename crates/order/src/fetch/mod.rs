@@ -13,7 +13,7 @@ pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Carriage, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time, Topic, encode};
-pub(crate) use ranks::Ranks;
+pub(crate) use ranks::{Background, Ranks};
 pub(crate) use stretch::Stretch;
 pub(crate) use want::Owner;
 

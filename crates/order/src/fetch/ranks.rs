@@ -1,5 +1,7 @@
 //! How those who wait at a node share a link's window.
 
+use std::time::Duration;
+
 use super::Owner;
 
 /// Beside anyone else, replays get one of so many parts. The rest outruns the stream on any link that can carry its live feed.
@@ -12,6 +14,15 @@ pub(crate) struct Ranks {
     pub favoured: Vec<Owner>,
     /// Those that chose to read old batches. New ones may keep coming, so no fair share of theirs would ever end.
     pub replays: Vec<Owner>,
+    pub background: Background,
+}
+
+/// Owners that get only what the others leave of a link. Answers come in order, so theirs must not queue for long.
+#[derive(Default)]
+pub(crate) struct Background {
+    pub owners: Vec<Owner>,
+    /// They ask only while the link, at its present pace, can answer all that is in flight within this time.
+    pub answer_time: Duration,
 }
 
 impl Ranks {

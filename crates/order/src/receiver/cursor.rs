@@ -12,7 +12,7 @@ use rankcast_wire::{
 
 use super::{clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace};
 use crate::{
-    fetch::{Fetcher, Owner},
+    fetch::{ASK_LIFE, Fetcher, Owner},
     store::Store,
 };
 
@@ -50,6 +50,10 @@ pub(super) struct Cursor {
     pub floor: Seq,
     /// Whether it began at `oldest` or at a bare number, and has yet to be live.
     pub replays: bool,
+    /// How old the last batch was when it came to it, if a tie could tell.
+    pub age: Option<Duration>,
+    /// How many of its batches have expired since it was last live.
+    pub expired: u64,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -94,6 +98,8 @@ impl Cursor {
             timely: false,
             replays: false,
             floor: 0,
+            age: None,
+            expired: 0,
             credit,
             fetched_to: position,
             state: None,
@@ -175,6 +181,7 @@ impl Cursor {
                     self.deliver(batch, out);
                 } else {
                     self.passed.get_or_insert(self.position);
+                    self.age = self.ties.date(&batch, &mut None, out.now).unwrap_or_default();
                     self.step_past(batch.history(), out.now);
                 }
             } else if let Some((end, cause, head)) = horizon.gap(self.position, self.timely) {
@@ -193,6 +200,7 @@ impl Cursor {
                     _ if seqs.end == head.extent.next => head.history.unwrap_or_default(),
                     _ => 0,
                 };
+                self.expired += if cause == GapCause::Expired { seqs.end - seqs.start } else { 0 };
                 self.move_to(seqs.end, history, out.now);
                 self.send_with_history(
                     Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) },
@@ -232,7 +240,7 @@ impl Cursor {
         if let Ok(age) = dated {
             let history = batch.history();
             self.send(Delivery::Batch { stale: batch.is_stale(age), batch, age }, out);
-            self.credit -= 1;
+            (self.credit, self.age) = (self.credit - 1, age);
             self.step_past(history, out.now);
         }
     }
@@ -288,7 +296,9 @@ impl Cursor {
     }
 
     fn tell(&mut self, state: StreamState, out: &mut Outbox) {
-        self.replays &= state != StreamState::Live;
+        if state == StreamState::Live {
+            (self.replays, self.expired) = (false, 0);
+        }
         if self.state.replace(state) != Some(state) {
             self.send(Delivery::State(state), out);
         }
@@ -297,6 +307,11 @@ impl Cursor {
     /// Whether its client has taken nothing for so long that it is behind.
     pub fn is_stalled(&self, now: Time) -> bool {
         self.credit == 0 && self.moved.is_none_or(|moved| now >= moved + BEHIND)
+    }
+
+    /// Whether its batches come, but more slowly than its client takes them.
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.credit > 0 && self.moved.is_some_and(|moved| now < moved + ASK_LIFE)
     }
 
     /// How far ahead it is worth fetching. That follows what the client has taken, and not its credit, or a slow or

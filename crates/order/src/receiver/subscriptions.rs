@@ -298,7 +298,7 @@ impl Subscriptions {
         let hindmost = positions.values().next().filter(|_| positions.len() as u64 >= CATCH_UP);
         let favoured = self.front().map(|front| front.owner).into_iter().chain(hindmost.copied()).collect();
         let replays = self.cursors.iter().filter(|cursor| cursor.replays);
-        Ranks { favoured, replays: replays.map(|cursor| cursor.owner).collect() }
+        Ranks { favoured, replays: replays.map(|cursor| cursor.owner).collect(), ..Ranks::default() }
     }
 
     /// Delivers what can be delivered, and lets go of what is not needed or does not fit.

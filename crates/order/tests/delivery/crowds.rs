@@ -141,9 +141,8 @@ fn a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning
 }
 
 #[test]
-#[should_panic(expected = "known bug: the returning one loses batches")]
 fn a_current_subscriber_keeps_no_live_feed_on_a_link_that_a_returning_one_needs() {
-    assert_eq!(lost_behind(5, RETENTION), 0, "known bug: the returning one loses batches");
+    assert_eq!(lost_behind(5, RETENTION), 0);
 }
 
 #[test]
@@ -200,38 +199,31 @@ fn return_after_minutes(
     let returning = world.subscribe("x", Start::At(1));
     load(world, TRAFFIC, 10 * seconds, &[], 0);
     let (current, gaps) = (&world.clients[current], world.clients[returning].gaps.iter());
-    assert!(current.gaps.is_empty());
+    assert!(current.gaps.is_empty() && !current.batches.iter().any(|got| got.stale));
     let slowest = [0, current.batches.len() - 60 * TRAFFIC.0 as usize].map(|skip| current.slowest(skip));
     (gaps.map(|(seqs, _)| seqs.end - seqs.start).sum(), slowest)
 }
 
 #[test]
-fn a_subscriber_that_returns_after_minutes_beside_a_current_one_loses_nothing_on_a_nearly_full_link() {
-    for valid_for_ms in [None, Some(10_000)] {
-        let (lost, [slowest, lately]) = return_after_minutes(12.0, valid_for_ms, false, [300, 650]);
-        assert!(lost == 0 && slowest < ms(3500) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
+fn a_subscriber_that_returns_after_minutes_loses_nothing_on_a_nearly_full_link_and_a_current_one_stays_fresh()
+{
+    for (valid_for_ms, timely) in [(None, false), (Some(10_000), false), (Some(1000), false), (None, true)] {
+        let (lost, [slowest, lately]) = return_after_minutes(12.0, valid_for_ms, timely, [300, 650]);
+        assert!(lost == 0 && slowest < ms(300) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
     }
 }
 
 #[test]
-fn a_returning_subscriber_delays_no_batch_that_can_go_stale_and_no_timely_subscriber() {
+fn a_returning_subscriber_that_is_far_from_expiry_delays_no_batch() {
     for (valid_for_ms, timely) in [(Some(1000), false), (None, true)] {
-        assert_eq!(return_after_minutes(12.0, valid_for_ms, timely, [300, 60]).1, [ms(5); 2]);
+        assert_eq!(return_after_minutes(12.0, valid_for_ms, timely, [200, 60]).1, [ms(5); 2]);
     }
 }
 
+/// With 500 B of headers each, the link carries 83.9 batches a second, and the current subscriber takes 50. So 20,340 of the
+/// missing 27,000 fit in the 600 s until the last expires.
 #[test]
-fn the_live_feed_comes_back_if_a_link_cannot_carry_a_returning_subscriber_too() {
-    let (lost, [slowest, lately]) = return_after_minutes(10.0, None, false, [540, 330]);
-    assert!(lost > 0 && slowest > ms(5) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the returning one loses batches")]
-fn a_subscriber_that_returns_after_minutes_loses_no_stale_batch_on_a_nearly_full_link() {
-    assert_eq!(
-        return_after_minutes(12.0, Some(1000), false, [300, 650]).0,
-        0,
-        "known bug: the returning one loses batches"
-    );
+fn a_link_that_cannot_carry_both_subscribers_costs_only_what_does_not_fit_and_then_has_its_feed_again() {
+    let (lost, [_, lately]) = return_after_minutes(10.0, Some(1000), false, [540, 680]);
+    assert!((1..=6660).contains(&lost) && lately == ms(5), "{lost} lost, {lately:?}");
 }

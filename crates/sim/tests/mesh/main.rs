@@ -18,6 +18,7 @@ mod receipts;
 mod reinstating;
 mod rekeying;
 mod replies;
+mod returning;
 mod revoking;
 mod rewiring;
 mod rig;

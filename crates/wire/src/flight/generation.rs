@@ -3,7 +3,6 @@
 use std::{
     ops::Range,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -83,18 +82,6 @@ impl Generation {
     /// Its bytes.
     pub fn payload(&self) -> &Bytes {
         &self.payload
-    }
-
-    /// Whether any of its batches is valid for less than `span`.
-    pub fn perishes_within(&self, span: Duration) -> bool {
-        let is_short =
-            |valid_for_ms: Option<u32>| valid_for_ms.is_some_and(|ms| u128::from(ms) < span.as_millis());
-        match &self.info().content {
-            Content::Batch(info) => is_short(info.valid_for_ms),
-            &Content::Bundle { count, .. } => {
-                Record::all(&self.payload, count).any(|it| is_short(it.valid_for_ms))
-            }
-        }
     }
 
     /// The batch with this number, if it holds that.
