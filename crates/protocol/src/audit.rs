@@ -28,6 +28,9 @@ impl AuditLane {
                     }
                     out.notes.push((Lane::Mesh, Note::Proof(Box::new((*proof, terms.plan().clone())))))
                 }
+                Verdict::HeldProof { proof, terms } => {
+                    out.notes.push((Lane::Mesh, Note::HeldProof(Box::new((*proof, terms.plan().clone())))))
+                }
                 Verdict::Sighting(sighting) => out.notes.push((Lane::Mesh, Note::Sighting(sighting))),
                 Verdict::Distrust { link, key } => {
                     let told =

@@ -30,8 +30,7 @@ pub(super) fn hold_off(crowd: u64, longest: Duration, draw: u64) -> Duration {
 
 /// How many receivers must have got a lie that came from `liar` by way of the stage `uplink`.
 ///
-/// A liar can pick one child, so they are those below that child. What waits in memory is lost in a restart, so where the
-/// plan does not show the way, it counts nobody.
+/// A liar can pick one child, so they are those below that child. Where the plan does not show the way, it counts nobody.
 pub(super) fn witnesses(terms: &Terms, uplink: StageId, liar: PublicKey) -> u64 {
     let parent = |&stage: &StageId| {
         Some(Feed::usual(&terms.stage(stage)?.feeds).next()?.parent).filter(|&parent| parent < stage)

@@ -56,6 +56,13 @@ pub enum Verdict {
         /// The flight, with the plan that the proof is judged under.
         terms: Terms,
     },
+    /// A [`Verdict::Proof`] is held off. Save it now and tell nobody, since no other receiver may have one.
+    HeldProof {
+        /// The proof.
+        proof: Box<Proof>,
+        /// Its flight.
+        terms: Terms,
+    },
     /// An uplink sealed packets that it had not signed, or a voucher that is not valid. Name it, and check
     /// its packets before use. This is repeated each second while it goes on.
     Distrust {
@@ -165,15 +172,15 @@ impl Auditor {
         let known = self.liars.len();
         case.convict(&self.liars);
         // Inquiries keep away from the liars just found, and may find others.
-        self.hold_proofs(&mut case, job, out.now);
+        self.hold_proofs(&mut case, job, verdicts, out.now);
         self.inquiries.open(&mut case, job, unexplained, &self.liars, out);
-        self.hold_proofs(&mut case, job, out.now);
+        self.hold_proofs(&mut case, job, verdicts, out.now);
         self.queue.budget.charge(out.now, case.replay.work as u64);
         self.liars.len() > known
     }
 
     /// A proof is not held off if its lie costs repairs, or if few others can have one.
-    fn hold_proofs(&mut self, case: &mut Case, job: &Job, now: Time) {
+    fn hold_proofs(&mut self, case: &mut Case, job: &Job, verdicts: &mut Vec<Verdict>, now: Time) {
         for proof in case.proofs.drain(..) {
             let accused = proof.accused(job.terms.plan()).map(|(_, key)| key);
             let liar = accused.filter(|_| matches!(job.finding, Finding::Corrected(_)));
@@ -181,8 +188,11 @@ impl Auditor {
                 .arrivals
                 .iter()
                 .map(|it| liar.map_or(0, |liar| witnesses(&job.terms, it.feed.parent, liar)));
-            if let Some(verdict) = self.publish(proof, &job.terms) {
+            if let Some(verdict) = self.publish(proof.clone(), &job.terms) {
                 let wait = hold_off(crowds.min().unwrap_or(0), PROOF_HOLD_OFF, self.lots.draw());
+                if !wait.is_zero() {
+                    verdicts.push(Verdict::HeldProof { proof: Box::new(proof), terms: job.terms.clone() });
+                }
                 self.held_proofs.push((now + wait, verdict));
             }
         }

@@ -97,13 +97,18 @@ impl Docket {
         out: &mut Outbox,
     ) -> Result<Option<PublicKey>, Bogus> {
         let (accused, key) = proof.accused(plan).ok_or(Bogus)?;
-        let name =
-            holder(mesh, key).map_or_else(|| plan.mesh.node_name(accused), |relay| mesh.node_name(relay));
-        let file = format!("{FILE_PREFIX}{name}-{:.8}", key.to_string());
+        let file = file_name(mesh, plan, accused, key);
         let Some(case) = self.open(mesh, proof, plan, &file)? else { return Ok(None) };
         store::save(file, case.file.to_bytes(), out);
         case.tell(mesh, out);
         Ok(Some(key))
+    }
+
+    /// Saves a proof that is held off, and opens no case. If the node restarts meanwhile, it loads the proof and offers it.
+    pub fn save_held(&self, mesh: &Mesh, proof: Proof, plan: &BoundPlan, out: &mut Outbox) {
+        if let Some((accused, key)) = proof.accused(plan).filter(|&(_, key)| !self.is_settled(key)) {
+            store::save(file_name(mesh, plan, accused, key), proof_file(proof, plan).to_bytes(), out);
+        }
     }
 
     /// Takes a proof that an earlier run saved.
@@ -129,8 +134,7 @@ impl Docket {
             return Ok(None);
         }
         let offence = proof.verify(plan).map_err(|_| Bogus)?.offence;
-        let file =
-            ProofFile { proof, plan: plan.plan.signed().clone(), topology: plan.mesh.signed().clone() };
+        let file = proof_file(proof, plan);
         let case =
             Case { offence, path: format!("data/{name}"), holder: holder(mesh, key), signer, spreads, file };
         Ok(Some(self.cases.entry(key).insert_entry(case).into_mut()))
@@ -155,6 +159,15 @@ impl Case {
             out.event(Event::Named { relay: mesh.node_name(relay), proof: Some(self.path.clone()) });
         }
     }
+}
+
+fn file_name(mesh: &Mesh, plan: &BoundPlan, accused: NodeId, key: PublicKey) -> String {
+    let name = holder(mesh, key).map_or_else(|| plan.mesh.node_name(accused), |relay| mesh.node_name(relay));
+    format!("{FILE_PREFIX}{name}-{:.8}", key.to_string())
+}
+
+fn proof_file(proof: Proof, plan: &BoundPlan) -> ProofFile {
+    ProofFile { proof, plan: plan.plan.signed().clone(), topology: plan.mesh.signed().clone() }
 }
 
 /// The relay that has a key.

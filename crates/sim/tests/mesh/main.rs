@@ -2,6 +2,7 @@
 
 mod ages;
 mod convictions;
+mod crowds;
 mod flood;
 mod forks;
 mod growth;

@@ -1,6 +1,10 @@
 //! A whole small mesh in the simulator, with one publisher and one subscriber on each receiver.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_lab::scenario::{LiarLog, Lie};
@@ -25,6 +29,22 @@ impl LiarLog for Always {
 
     fn claim(&self) -> bool {
         true
+    }
+
+    fn record(&self, _: Lie) {}
+}
+
+/// Lets a liar lie in so many more generations.
+#[derive(Default)]
+pub struct Leave(pub AtomicU32);
+
+impl LiarLog for Leave {
+    fn now(&self) -> f64 {
+        0.0
+    }
+
+    fn claim(&self) -> bool {
+        self.0.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
     }
 
     fn record(&self, _: Lie) {}

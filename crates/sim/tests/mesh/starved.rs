@@ -1,23 +1,23 @@
 //! Monitors have to hear in time from a mesh whose links flap, as they do when nodes lack processor time.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use rankcast_lab::{
     liar,
-    scenario::{Liar, LiarLog, Lie},
+    scenario::{Liar, LiarLog},
 };
 use rankcast_protocol::{Input, Machine, machine, status::State};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Counter, Event, Identity, LinkFault, Topic};
 
-use crate::{hostile::Deaf, rig::Rig};
+use crate::{
+    hostile::Deaf,
+    rig::{Leave, Rig},
+};
 
 fn cut(rig: &mut Rig, (a, b): (&str, &str), blocked: bool) {
     rig.set(a, b, Conditions { blocked, ..Conditions::default() });
@@ -114,22 +114,6 @@ fn progress_takes_a_monitors_link_that_has_flapped_and_not_a_nearer_one_that_is_
     cut(&mut rig, ("m", "a"), true);
     flap(&mut rig, ("m", "b"));
     assert!(hears_x_afresh(&mut rig));
-}
-
-/// Lets a liar lie in so many more generations.
-#[derive(Default)]
-struct Leave(AtomicU32);
-
-impl LiarLog for Leave {
-    fn now(&self) -> f64 {
-        0.0
-    }
-
-    fn claim(&self) -> bool {
-        self.0.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
-    }
-
-    fn record(&self, _: Lie) {}
 }
 
 #[test]

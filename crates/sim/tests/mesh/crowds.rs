@@ -1,0 +1,57 @@
+//! Lies that reach few of the many receivers below a liar. None of those few may leave the naming to the others.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use rankcast_lab::{liar, scenario::Liar};
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::Counter;
+
+use crate::{
+    rig::{Leave, Rig},
+    tamper::*,
+};
+
+const CROWD: usize = 42;
+
+/// Relays in a row, of which the last has the monitor and the receivers.
+fn crowd_below(relays: &[&str]) -> Sample {
+    let edge = &relays[relays.len() - 1..];
+    let row = relays
+        .windows(2)
+        .fold(Sample::new().stream("s", &relays[..1]), |row, ends| row.link(ends[0], ends[1]));
+    (0..CROWD)
+        .fold(row.attach("m", Role::Monitor, edge), |row, number| row.receiver(&format!("x{number}"), edge))
+}
+
+fn kill_all_but(rig: &mut Rig, witness: usize) {
+    for number in (0..CROWD).filter(|&number| number != witness) {
+        rig.world.kill(rig.id(&format!("x{number}")));
+    }
+}
+
+#[test]
+fn the_only_proof_outlives_a_restart_during_its_hold_off() {
+    let was_held_off = |&witness: &usize| {
+        let leave = Arc::new(Leave::default());
+        let script = [(Liar::errors("liar".into(), 2), leave.clone() as _)];
+        let mut rig = rig_with(&crowd_below(&["liar", "edge"]), &["liar"], move |honest, me, lane| {
+            liar::wrap(honest, me, lane, 1, &script)
+        });
+        rig.load(500);
+        kill_all_but(&mut rig, witness);
+        leave.0.store(3, Relaxed);
+        rig.load(60);
+        rig.wait(40);
+        let witness = rig.id(&format!("x{witness}"));
+        assert!(rig.world.counters(witness)[Counter::Audits] > 0 && leave.0.load(Relaxed) == 0);
+        let was_held_off = named(&mut rig).is_empty();
+        // The relays restart too, or a repair would find the lie again in their stores.
+        let restarted = [witness, rig.id("edge"), rig.id("liar")];
+        restarted.into_iter().for_each(|node| rig.world.kill(node));
+        restarted.into_iter().for_each(|node| rig.world.start(node));
+        rig.wait(4000);
+        assert_eq!(named(&mut rig), ["liar"], "the proof is lost");
+        was_held_off
+    };
+    assert!((0..4).filter(was_held_off).count() > 0, "no proof was held off");
+}
