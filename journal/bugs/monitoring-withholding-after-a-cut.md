@@ -1,6 +1,6 @@
 # Sound links were reported as `withholding` after a cut further up
 
-Found beside [a long cut below a liar](repair-long-cut-below-a-liar.md), in the simulator. **One form is still open.**
+Found beside [a long cut below a liar](repair-long-cut-below-a-liar.md), in the simulator.
 
 **How it showed.** Some 7 s after a region's trunk came back, its relay's links to its own receivers were reported, in four seeds of four. Nothing was lost for it.
 
@@ -9,7 +9,7 @@ Their charge stood for 10 s, and the relay's excuse ends 3 s after it is fed aga
 
 **Fix.** Once a node has left the feed, its charge stands for as long as an excuse does. No format changes.
 
-**Open.** A receiver that merges into a sparse feed within 10 s may find its first sample short, because of the seam. That renews the old charge, after the excuse has ended.
+**A second form.** A receiver that merges into a sparse feed within 10 s may find its first sample short, because of the seam. That renews the old charge, after the excuse has ended.
 Both ways of ending that let a real withholder go unreported. It drops its whole feed to a receiver whose other uplink has 0.6 Mbit/s, for a stream of 0.7.
 
 | once the node has left the feed | the long cut: seeds with a false report, of 4 | the merge, of 30 | the withholder is reported, of 12 |
@@ -21,4 +21,23 @@ Both ways of ending that let a real withholder go unreported. It drops its whole
 
 df1fb0e makes no false report in those 30 seeds. With a trunk of 300 ms it makes one in 5 of 30, and this build in 2.
 
-**Tests.** `receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_uplink`, and the expected failure `nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later`.
+**Tests.** `receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_uplink`, and the four `a_receiver_that_merges_into_a_sparse_feed…`.
+
+## The second form, mended
+
+It had stopped showing on 2,000 seeds, though nothing had mended it. With a trunk of 500 ms it showed on 30 of 30. A trace of the samples had two short ones, 9 s apart: 0 of 86 from the cut, and 2 of 5 at the seam.
+
+**Cause.** A receiver expected its feed from the moment that it asked for it again. That word may have to go up to the source, so a round trip's batches were rightly left out. The options above all tuned how long a charge lasts, and left the false sample in.
+
+**Fix.** A link owes nothing until a round trip after its feed was resumed. That replaces a rule of the relays alone, which passed over the first news.
+
+| seeds of 30 | a false report, with a trunk of 300 ms; of 500 ms | the withholder is reported, if the other uplink has 0.4; 0.6; 0.8 Mbit/s |
+| --- | --- | --- |
+| before | 1; 30 | 30; 30; 20 |
+| news is owed only if all of its span lies after that round trip | 0; 0 | 30; 30; 6 |
+| **if three quarters of it do** | 0; 0 | 30; 30; 20 |
+
+At 0.8 Mbit/s the receiver takes the feed back for only 2 s, and heartbeats come each second. The stricter rule threw one of them away for 76 ms of doubt.
+**Wrong guess:** that the resumption was merely noticed late. Timing it exactly left the 6.
+
+**Left.** In 10 of those 30 seeds the withholder is not reported within 22 s, as before. In the one that we read, the receiver leaves the feed once and stays behind.

@@ -56,11 +56,18 @@ pub struct Switch {
     pub off: BTreeSet<LinkId>,
     pub reason: Reason,
     renew_at: Time,
+    /// When each link that has been off was last turned on.
+    resumed: BTreeMap<LinkId, Time>,
 }
 
 impl Switch {
     pub fn is_on(&self) -> bool {
         self.off.is_empty()
+    }
+
+    /// Whether a link is on, and had been for so `long` by `then`.
+    pub fn had_been_on(&self, link: LinkId, long: Duration, then: Time) -> bool {
+        !self.off.contains(&link) && self.resumed.get(&link).is_none_or(|&at| at + long <= then)
     }
 
     /// Whether it has said that it would rather go without the feed.
@@ -73,6 +80,7 @@ impl Switch {
         let now = out.now;
         let mut say = |link: &LinkId, word| out.send_bytes(*link, Topic::Feed, Bytes::from_static(word));
         self.off.difference(&off).for_each(|link| say(link, CURRENT));
+        self.resumed.extend(self.off.difference(&off).map(|&link| (link, now)));
         if std::mem::replace(&mut self.reason, reason) != reason || now >= self.renew_at {
             self.off.clear();
             self.renew_at = now + RENEW;

@@ -84,20 +84,25 @@ fn receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_upl
 
 #[test]
 fn a_receiver_that_merges_into_a_sparse_feed_does_not_report_its_uplink() {
-    merge_into_a_sparse_feed("17000", "2.1", 1..=30);
+    merge_into_a_sparse_feed("17000", "2.1", "122", 1..=30);
 }
 
 #[test]
 fn a_receiver_that_merges_into_a_sparse_feed_reports_its_uplink_on_no_further_seed() {
-    merge_into_a_sparse_feed("17000", "2.1", 31..=400);
+    merge_into_a_sparse_feed("17000", "2.1", "122", 31..=400);
 }
 
 #[test]
 fn a_receiver_that_merges_into_a_sparse_feed_of_small_batches_does_not_report_its_uplink() {
-    merge_into_a_sparse_feed("3000", "0.8", 1..=30);
+    merge_into_a_sparse_feed("3000", "0.8", "122", 1..=30);
 }
 
-fn merge_into_a_sparse_feed(size: &str, mbit: &str, seeds: RangeInclusive<u64>) {
+#[test]
+fn a_receiver_that_merges_into_a_sparse_feed_from_far_away_does_not_report_its_uplink() {
+    merge_into_a_sparse_feed("17000", "2.1", "500", 1..=8);
+}
+
+fn merge_into_a_sparse_feed(size: &str, mbit: &str, delay_ms: &str, seeds: RangeInclusive<u64>) {
     let file = tempfile::NamedTempFile::new().unwrap();
     let text = "duration = 30
         node = [
@@ -110,12 +115,12 @@ fn merge_into_a_sparse_feed(size: &str, mbit: &str, seeds: RangeInclusive<u64>) 
         link = [
             { ends = ['hq', 'core'] },
             { ends = ['core', 'near'] },
-            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = MBIT },
+            { ends = ['core', 'edge'], delay_ms = DELAY, capacity_mbit = MBIT },
             { ends = ['edge', 'far'] },
         ]
         traffic = { rate = 5, size = SIZE }
         fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
-    fs::write(&file, text.replace("SIZE", size).replace("MBIT", mbit)).unwrap();
+    fs::write(&file, text.replace("SIZE", size).replace("MBIT", mbit).replace("DELAY", delay_ms)).unwrap();
     for seed in seeds {
         let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
         assert!(summary.ok, "{summary}");

@@ -36,6 +36,7 @@ use crate::{
     generations::Generations,
     progress::Progress,
     route::Route,
+    switch::Switch,
 };
 
 /// The most batches that one heartbeat makes a node expect, unless the stream declares more in a second. A restarted log
@@ -114,6 +115,8 @@ pub struct Gate {
     /// The keys that far ends had earlier in their present sessions.
     former_keys: BTreeSet<(LinkId, PublicKey)>,
     committed: Option<Seq>,
+    /// When it last heard that the log had grown.
+    news_at: Time,
     lateness: Lateness,
 }
 
@@ -130,6 +133,7 @@ impl Gate {
             down: BTreeSet::new(),
             former_keys: BTreeSet::new(),
             committed: None,
+            news_at: Time(0),
             lateness: Lateness::default(),
         }
     }
@@ -416,8 +420,8 @@ impl Gate {
         progress
     }
 
-    /// Notes that the log has committed everything below `next`, and expects it of the links that `owe` it.
-    pub fn committed(&mut self, next: Seq, owe: impl Fn(LinkId) -> bool, now: Time) {
+    /// Notes that the log has committed everything below `next`, and expects it of the links that `switch` has had on.
+    pub fn committed(&mut self, next: Seq, switch: &Switch, now: Time) {
         self.lateness.committed(next, now);
         // The numbers that a new era leaps over were never sent.
         let known = self.committed.map_or(next, |known| known.max(era_start(era_of(next))));
@@ -427,7 +431,12 @@ impl Gate {
         if self.window.newest_routes().all(|route| route.feeds.is_empty()) {
             self.tallies.unplanned += news;
         }
-        let fed = |route: &&Route| Feed::usual(&route.feeds).filter_map(|feed| feed.link).any(&owe);
+        // The word to resume a feed may have to go all the way up, so a feed is due only a round trip later. These
+        // batches left since the last news, and a link that misses a quarter of them is not yet short.
+        let transit = self.window.newest_routes().map(|route| route.transit).max().unwrap_or_default();
+        let last_news = if news > 0 { std::mem::replace(&mut self.news_at, now) } else { self.news_at };
+        let owe = |link| switch.had_been_on(link, 2 * transit, last_news + now.since(last_news) / 4);
+        let fed = |route: &&Route| Feed::usual(&route.feeds).filter_map(|feed| feed.link).any(owe);
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
         self.tallies.unowed += if routes.is_empty() { news } else { 0 };
         self.tallies.expect(&routes, next - news..next, owe);
