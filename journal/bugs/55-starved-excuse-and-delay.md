@@ -40,7 +40,7 @@ which is too short to name a cause, and the next link was reported for a moment.
 named the slow link in 9 of 12 runs, but the sound one too in all 12: the relay learns of the delay only after it, and by then its receiver's charge stands. Having receivers pass heartbeats up
 as ordinary ones was not built. The relay's copies from upstream would then be old, and it would drop its only route for repairs.
 
-**Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. So can the links out of a relay that is short of processor time, which is an expected failure in `starved.rs`, or those that are overfilled:
+**Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. So can the links out of a relay that is short of processor time, which is [since mended](monitoring-overload-shows-as-withholding.md), or those that are overfilled:
 7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. Format 4 has two more messages. A receiver whose uplinks differ by over 100 ms sends up to 10 heartbeats a second up the slower, for each stream, and each relay on that side checks them. 4 KB for each stream at each node.
 A relay of an older release does not name what starves it, and a tester saw 2 to 8 of its sound links reported in each of 5 runs with cuts of 2 to 5 s. So below format 4 the word alone holds a charge off for 15 s,
 and a withholder that says it is starved keeps its place that much longer there.

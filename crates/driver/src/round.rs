@@ -1,9 +1,9 @@
 //! One turn of a worker's loop.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Identity, LinkHealth, Time, earliest};
+use rankcast_wire::{Counter, Identity, LinkHealth, Time, earliest};
 
 use crate::{
     Host, Mail, Placement,
@@ -22,6 +22,8 @@ const ROUND_SENDS: usize = 8192;
 /// While nothing else waits, so many runs of a round are worked on as soon as they are read. That reuses a few buffers in
 /// the core's cache, where a whole flight would not fit. The socket waits no longer for them than for a round's backlog.
 const PROMPT_RUNS: usize = 4;
+/// A relay finds its feed late from 125 ms. If the wait was its own, it has counted that by then.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 
 /// One worker's loop. Its host calls [`Driver::round`] whenever a socket is readable, mail waits, or the
 /// [`Driver::deadline`] has come.
@@ -92,7 +94,7 @@ impl<O: Clone> Driver<O> {
                 Some(len)
             });
         }
-        self.work_off(host);
+        self.work_off(woke, host);
         drained &= self.read_mail(host) && self.worker.backlog.is_empty();
         let now = host.now();
         if self.ticks.allowed(now, drained) {
@@ -120,12 +122,17 @@ impl<O: Clone> Driver<O> {
         Some(len)
     }
 
-    fn work_off(&mut self, host: &mut dyn Host<O>) {
+    fn work_off(&mut self, woke: Time, host: &mut dyn Host<O>) {
         let mut work = 0;
         while work < ROUND_WORK
             && let Some(entry) = self.worker.backlog.next()
         {
             work += entry.work();
+            if let Entry::Run(run) = &entry
+                && woke.since(run.reached) > LONG_WAIT
+            {
+                host.count(Counter::KeptWaiting, run.count());
+            }
             match (entry, &mut self.links) {
                 (Entry::Message(message), _) => self.worker.hear(message, host),
                 (Entry::Run(run), Some(links)) if run.lane().is_none() => {

@@ -35,6 +35,7 @@ counters! {
     // Links and the runtime.
     Stray "stray" "Datagrams that belong to no link, session or lane",
     FramesShed "frames_shed" "Frames dropped by this node, as a link or a thread could not keep up",
+    KeptWaiting "kept_waiting" "Datagrams that waited over 100 ms for this node, after they had reached its machine",
     Overflowed "overflowed" "Batches of datagrams that the kernel dropped, as this node's socket buffer was full",
     BadChecksums "bad_checksums" "Datagrams that the kernel dropped, as they were damaged on the way",
     MessagesDropped "messages_dropped" "Messages dropped by this node, as a link was down or a queue full",

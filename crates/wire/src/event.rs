@@ -130,6 +130,8 @@ pub enum LinkFault {
     Lossy,
     /// Datagrams fail their seal.
     Corrupting,
+    /// The planned traffic does not come in time, and one of its ends says that it is short of processor time.
+    Overloaded,
     /// It answers, but the planned traffic does not come.
     Withholding,
     /// Packets pass the seal, and fail their statement or have none.
@@ -142,6 +144,7 @@ impl fmt::Display for LinkFault {
             Self::Down => "down",
             Self::Lossy => "lossy",
             Self::Corrupting => "corrupting",
+            Self::Overloaded => "overloaded",
             Self::Withholding => "withholding",
             Self::FalsePackets => "false packets",
         })

@@ -109,7 +109,7 @@ fn reached(snapshot: &Snapshot) -> HashSet<NodeId> {
 /// The outage that explains a report. None explains damage or lies.
 pub fn explaining(snapshot: &Snapshot, bad: &BadLink) -> Option<Scope> {
     let scope = bad.ends.iter().find_map(|end| snapshot.outages.of(snapshot.named(end)?.id));
-    scope.filter(|_| matches!(bad.kind, LinkFault::Down | LinkFault::Withholding))
+    scope.filter(|_| matches!(bad.kind, LinkFault::Down | LinkFault::Overloaded | LinkFault::Withholding))
 }
 
 #[derive(Serialize)]

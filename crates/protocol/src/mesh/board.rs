@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_topology::{LinkId, Mesh, Neighbour, NodeId, Rejected, Role, Signed, StreamId, Verified};
-use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
+use rankcast_wire::{Budget, Identity, LinkFault, Outbox, Time, Topic, encode};
 
 use super::{
     gossip::work,
@@ -96,6 +96,7 @@ impl Board {
         let said = last.map(|last| last.findings.clone()).unwrap_or_default();
         let (charges, charged) = (findings.charges(), said.charges());
         let urgent = renewed
+            || (findings.more.overloaded && !said.more.overloaded && charges.is_subset(&charged))
             || grave(&findings) != grave(&said)
             || findings.starved.iter().any(|stream| !said.starved.contains(stream))
             || charges.difference(&charged).any(|(_, stream)| findings.starved.contains(stream));
@@ -298,6 +299,16 @@ impl Board {
             self.held.get(&far.node).is_some_and(|held| held.findings.more.never_up.contains(&far.link))
         };
         mesh.neighbours(receiver).iter().all(says_so)
+    }
+
+    /// What a charge that stands is called. Plans treat both kinds alike, so a liar gains no traffic by its choice.
+    pub fn kind_of_charge(&self, mesh: &Mesh, (link, _): Direction) -> LinkFault {
+        let mut ends = mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));
+        if ends.any(|held| held.findings.more.overloaded) {
+            LinkFault::Overloaded
+        } else {
+            LinkFault::Withholding
+        }
     }
 
     /// The nodes that say that they are starved, and of which streams.

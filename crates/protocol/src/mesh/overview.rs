@@ -119,7 +119,8 @@ impl Overview {
         let found = board
             .findings_of(mesh, if everyone { NodeId(0)..=NodeId(!0) } else { me.node..=me.node })
             .flat_map(|(direction, finding)| finding.faults().map(move |fault| (direction, fault)));
-        let withheld = withholding.into_iter().map(|(direction, _)| (direction, LinkFault::Withholding));
+        let withheld =
+            withholding.into_iter().map(|(direction, _)| (direction, board.kind_of_charge(mesh, direction)));
         let faults: BTreeSet<_> = found.chain(withheld).collect();
         let known = std::mem::take(&mut self.faults);
         self.unlogged.retain(|fault| faults.contains(fault));

@@ -62,6 +62,8 @@ pub struct Findings {
 pub struct MoreFindings {
     /// The links to receivers that are down, and have not been up since this node started.
     pub never_up: Vec<LinkId>,
+    /// Whether the node is short of processor time, which makes sound links to it and from it seem to withhold.
+    pub overloaded: bool,
 }
 
 impl Findings {

@@ -290,7 +290,10 @@ impl Watch {
         Findings {
             links: links.filter(|(_, finding)| *finding != Finding::default()).collect(),
             starved: starved.map(|(&id, _)| id).collect(),
-            more: Tail(MoreFindings { never_up: never_up.map(|(&link, _)| link).collect() }),
+            more: Tail(MoreFindings {
+                never_up: never_up.map(|(&link, _)| link).collect(),
+                ..MoreFindings::default()
+            }),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Monitors have to hear in time from a mesh whose links flap, as they do when nodes lack processor time.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -148,7 +149,6 @@ fn a_liar_is_named_while_every_receiver_behind_it_goes_without_the_live_feed() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound links are reported")]
 fn no_link_is_called_withholding_because_its_relay_is_short_of_processor_time() {
     let charged = |cpu_share| {
         let mut rig = Rig::new(&hub(12));
@@ -160,5 +160,49 @@ fn no_link_is_called_withholding_because_its_relay_is_short_of_processor_time() 
     // It would use about 2.3% of a core. Whether a link is reported turns on the very share.
     assert!(!charged(0.03));
     let shares = [0.0065, 0.0115, 0.007, 0.01, 0.009, 0.008, 0.006];
-    assert_eq!(shares.into_iter().find(|&share| charged(share)), None, "known bug: sound links are reported");
+    assert_eq!(shares.into_iter().find(|&share| charged(share)), None, "sound links are reported");
+}
+
+/// The kinds of fault that the monitor has logged.
+fn logged_kinds(rig: &Rig) -> BTreeSet<LinkFault> {
+    let kinds = rig.events.iter().filter_map(|(node, event)| match event {
+        Event::BadLink { kind, .. } if node == "m" => Some(*kind),
+        _ => None,
+    });
+    kinds.collect()
+}
+
+/// The same, over runs in which a node has each of these shares of a core.
+fn kinds_when_starved(sample: &Sample, name: &str, shares: &[f64]) -> BTreeSet<LinkFault> {
+    let run = |&share| {
+        let mut rig = Rig::new(sample);
+        rig.world.set_cpu_share(rig.id(name), Some(share));
+        rig.load(15_000);
+        logged_kinds(&rig)
+    };
+    shares.iter().flat_map(run).collect()
+}
+
+#[test]
+fn a_relays_links_are_called_overloaded_though_their_charges_reach_the_monitor_by_a_quicker_way() {
+    let relays = Sample::new().stream("s", &["a", "b"]).link("a", "b").link("b", "c");
+    let sample = (0..12).fold(relays, |sample, number| sample.receiver(&format!("x{number}"), &["a", "c"]));
+    let kinds =
+        kinds_when_starved(&sample.attach("m", Role::Monitor, &["c"]), "a", &[0.002, 0.004, 0.006, 0.008]);
+    assert!(kinds.contains(&LinkFault::Overloaded) && !kinds.contains(&LinkFault::Withholding), "{kinds:?}");
+}
+
+#[test]
+fn a_receiver_that_is_short_of_processor_time_does_not_get_its_uplink_called_withholding() {
+    let kinds = kinds_when_starved(&hub(12), "x0", &[0.0005, 0.0007, 0.001, 0.0012, 0.0015]);
+    assert!(!kinds.contains(&LinkFault::Withholding));
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound links are reported")]
+fn an_overloaded_relay_with_no_way_to_a_monitor_is_not_called_withholding() {
+    let relays = Sample::new().stream("s", &["a", "b"]).link("b", "c").attach("m", Role::Monitor, &["c"]);
+    let sample = (0..12).fold(relays, |sample, number| sample.receiver(&format!("x{number}"), &["a", "c"]));
+    let kinds = kinds_when_starved(&sample, "a", &[0.004, 0.006]);
+    assert!(!kinds.contains(&LinkFault::Withholding), "known bug: sound links are reported");
 }

@@ -276,3 +276,20 @@ fn a_feed_that_takes_as_long_as_declared_is_not_late() {
     assert!(rig.world.counters(rig.id("x"))[Counter::Repaired] > 500, "repair was not ahead");
     assert_eq!(charged(&rig), [""; 0]);
 }
+
+#[test]
+fn a_withholder_that_says_it_is_overloaded_is_still_reported_and_planned_around() {
+    let mut rig = rig_with(&two_paths(), &["a"], |honest, _, _| {
+        tampered(honest, |honest, mut input, out| {
+            if let Input::Health { counters, .. } = &mut input {
+                counters.add(Counter::KeptWaiting, out.io.now.0);
+            }
+            honest.handle(input, out);
+            out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
+        })
+    });
+    assert_planned_around(&mut rig);
+    assert!(rig.events.iter().any(|(node, event)| {
+        node == "m" && matches!(event, Event::BadLink { ends, kind: LinkFault::Overloaded, .. } if *ends == ["a", "c"])
+    }));
+}

@@ -1,0 +1,21 @@
+# A host that was short of processor time got sound links called `withholding`
+
+**Cause.** The feed really does come late, so the charge is true, and plans do well to avoid the link. But the word sends an operator after a bad line or a hostile relay, and no report said that the wait was a node's own.
+
+**Fix.** A node counts the datagrams that waited over 100 ms for it, going by the kernel's stamps. If that or an overflowing socket goes on for 0.4 s, its link report says so, until 15 s after the last sign.
+A monitor calls a charge `overloaded` if either end says that. It needs format 5. Plans do not read it, so a withholder that claims an overload only changes the word under which its link is shown.
+
+| option | |
+| --- | --- |
+| Overload excuses the charge | A withholder could hide its link from operators. Not built. |
+| Go by late heartbeats, as the feed's switch does | They are late at every node below the slow one, and behind a delayer. Not built. |
+| Say so only when charged, as for starvation | The charge waits in the same queue, for seconds, and settles elsewhere in 0.4 s. Not built. |
+| **Relays and sources say so unasked, and receivers only beside a charge** | It costs two flooded reports for each relay and spell. |
+
+**Measured.** The expected failure passes at its seven shares of a core. With a quicker way from the receivers to the monitor, seven of eight shares show `overloaded`, and none `withholding`.
+On real processes, `scripts/regions.py --size 2 1 --rate 100` on four cores fell 25 s behind. It showed 28 links as `overloaded`, and none as `withholding`.
+
+**Left.** A relay whose only neighbours are a source and receivers has no way to a monitor but through a receiver that carries its excuse. That was not built for overload, and such a relay's links showed as `withholding` at seven shares of eight.
+A report that is carried once is never replaced, so a `down` in it would stand for good. The case is an expected failure.
+
+**Tests.** The last four of `sim/tests/mesh/starved.rs`, and `a_withholder_that_says_it_is_overloaded_is_still_reported_and_planned_around`.
