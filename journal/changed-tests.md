@@ -306,3 +306,10 @@ A second reader found the first stricter, though it leaves that bug with no expe
 - The false report after a merge into a sparse feed showed on one of seeds 31 to 400, and now on none of 31 to 2,000. Nobody mended it. The test now demands no report on the same seeds, and the manual still lists the bug.
 - `kill-while-requests-wait-on-a-second-uplink` no longer fails on its first 64 seeds, and records 178, which does.
 - The unit test of the measured wait before a call went with [that wait](quicker-detours.md#the-childs-wait).
+
+# The two tests that were eased before 0.4.0
+
+| eased | the harder form today |
+| --- | --- |
+| The lab's liar gives auditors a second of its packets, where it gave 64 | `second-liar-at-the-full-rate-hidden` gives up none, and holds. With quarantine off it is an expected failure ([why](containing-liars.md#the-labs-eased-liar)) |
+| The test writer got its epoch 10 ms late | It has had it at once since 22428144. The whole-mesh test of an epoch that comes before any keeper's answer had gone in e43faf5e. It is back as `first_commands_have_ages_though_the_writer_has_its_epoch…`, which also checks every age, and passes |

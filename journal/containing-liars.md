@@ -91,3 +91,13 @@ The lab's liar had been [eased](bugs/lab-liar-hid-its-packets.md), from giving u
   To catch a run of 20 lies 99 times in 100, it would have to check 21% of all generations. No such lie is ever delivered.
 - **A deadline without processor time, or with a far monitor.** An audit is work, which a host can put off for any time. A proof must cross the links to a monitor, which can be more than 5 s away.
   That crossing [has been cut](bugs/naming-proof-crosses-long-links-slowly.md) by a round trip on each link.
+
+## Three listed bugs get expected failures
+
+None is mended.
+
+| bug | what the test showed | why it stays |
+| --- | --- | --- |
+| A far monitor names late | Over links of 150 ms, a proof for a batch of 3 KB is in time across 28. One for 48 KB is in time across 8, and late across 12 | Each relay takes and checks the whole proof before it passes it on |
+| Lies end at a relay that stands by | 20 lies are named on 8 seeds of 8 at 50 batches a second, and on none at 1,000 or 2,000 | A standby [decodes only samples](parked-flights.md), and such lies spoil nothing |
+| A brief second liar reaches one of 42 receivers | With 20 lies in one burst, the first receiver tried named it, and the second did not | Each audit wins [the draw](sharing-inquiries.md) about one time in ten. Without the draw, every receiver inquires at a first lie |

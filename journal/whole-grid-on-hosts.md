@@ -47,4 +47,4 @@ So others wait longer than the 300 ms of a failover and the 50 of a relay's fail
 - Nine in ten corrected batches are audited at low rates, and the draw that should limit inquiries is repeated at each audit. A change that made a lost draw use up the turn was left out untimed, since it lowers the odds of catching a second liar.
 - **Wrong guess:** that 6.7 GB of `evidence_bytes_sent` were answers to inquiries. That counter is the headers and trails of ordinary frames.
 - **Wrong guess:** that dormant feeds cause the collapse. On one machine they sent 3 to 4% of the bytes.
-- Saving a held-off proof at once was left out too: its scenario passed without it, so nothing showed that it mends the lost proof.
+- Saving a held-off proof at once was left out too: its scenario passed without it, so nothing showed that it mends the lost proof. [A later test did](bugs/naming-held-proof-dies-in-a-restart.md).

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use rankcast_protocol::machine;
-use rankcast_sim::{Happening, World};
+use rankcast_protocol::{Input, machine};
+use rankcast_sim::{Factory, Happening, World};
 use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
-    Counter, Lane, Time,
+    Counter, Identity, Lane, Time, Topic,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
     decode, encode,
 };
+
+use crate::tamper::tampered;
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
 const KEEPERS: &[&str] = &["s-k1", "s-k2", "s-k3"];
@@ -54,9 +56,13 @@ struct Site {
 
 impl Site {
     fn new(case: String) -> Self {
+        Self::with(case, Box::new(machine))
+    }
+
+    fn with(case: String, factory: Factory) -> Self {
         let mut sample = Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]);
         sample.draft.format = Some(Format::Four);
-        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(machine)));
+        let (mesh, mut world) = (sample.mesh(), World::new(1, factory));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
@@ -211,4 +217,23 @@ fn no_ordinary_step_costs_a_command_just_after_another() {
     for (first, second) in STEPS.into_iter().flat_map(|first| STEPS.map(|second| (first, second))) {
         costs_no_command(&[&[first], &[second]]);
     }
+}
+
+#[test]
+fn first_commands_have_ages_though_the_writer_has_its_epoch_before_any_answer_to_its_polls() {
+    let factory = |me: &Identity, lane| {
+        let (is_writer, mut started) = (me.mesh.node_name(me.node) == "s", None);
+        tampered(machine(me, lane), move |lane, input, out| {
+            let is_early = out.io.now < *started.get_or_insert(out.io.now) + Duration::from_millis(700);
+            if !(is_writer && is_early && matches!(input, Input::Message { topic: Topic::Head, .. })) {
+                lane.handle(input, out);
+            }
+        })
+    };
+    let mut site = Site::with("early epoch".into(), Box::new(factory));
+    site.subscribe();
+    site.load(4000);
+    site.wait(1000);
+    assert!(site.committed > 0 && site.read >= site.committed);
+    assert_eq!(site.world.counters(site.id("s"))[Counter::ClockStops], 0);
 }

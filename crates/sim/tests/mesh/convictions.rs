@@ -39,7 +39,7 @@ fn with_liar(sample: &Sample) -> Rig {
 }
 
 /// Whether the monitor names a liar within 5 s of the 20th batch that it got, at the end of so many links of 150 ms.
-fn is_named_in_time(hops: usize) -> bool {
+fn is_named_in_time(hops: usize, batch_bytes: usize) -> bool {
     let relays = Vec::from_iter((0..hops).map(|hop| format!("r{hop}")).chain(["liar".into()]));
     let mut sample = Sample::new().stream("s", &["r0"]).attach("m", Role::Monitor, &["r0"]);
     for pair in relays.windows(2) {
@@ -47,6 +47,7 @@ fn is_named_in_time(hops: usize) -> bool {
         sample.draft.links.last_mut().unwrap().delay_ms = 150.0;
     }
     let mut rig = with_liar(&sample.receiver("x", &["liar"]));
+    rig.batch_bytes = batch_bytes;
     for pair in relays.windows(2) {
         let ends = [&pair[0], &pair[1]].map(|name| rig.id(name));
         let link = rig.mesh.neighbours(ends[0]).iter().find(|far| far.node == ends[1]).unwrap().link;
@@ -63,8 +64,15 @@ fn is_named_in_time(hops: usize) -> bool {
 
 #[test]
 fn a_liar_at_the_end_of_many_long_links_is_named_in_time() {
-    assert!(is_named_in_time(4));
-    assert!(is_named_in_time(12), "its proof comes late");
+    assert!(is_named_in_time(4, 3000));
+    assert!(is_named_in_time(12, 3000), "its proof comes late");
+}
+
+#[test]
+#[should_panic(expected = "known bug: its proof comes late")]
+fn a_liar_is_named_in_time_at_any_monitor_that_a_message_could_reach_by_then() {
+    assert!(is_named_in_time(8, 48_000));
+    assert!(is_named_in_time(16, 48_000), "known bug: its proof comes late");
 }
 
 /// One in which it has been named.

@@ -55,3 +55,26 @@ fn the_only_proof_outlives_a_restart_during_its_hold_off() {
     };
     assert!((0..4).filter(was_held_off).count() > 0, "no proof was held off");
 }
+
+#[test]
+#[should_panic(expected = "known bug: the second liar is not named")]
+fn a_brief_second_liar_is_named_though_only_one_of_its_crowd_is_up() {
+    for witness in 0..CROWD {
+        let leaves = [(); 2].map(|()| Arc::new(Leave::default()));
+        let (sample, logs) = (crowd_below(&["first", "honest", "second", "edge"]), leaves.clone());
+        let mut rig = rig_with(&sample, &["first", "second"], move |honest, me, lane| {
+            let name = me.mesh.node_name(me.node);
+            let log = logs[usize::from(name == "second")].clone();
+            liar::wrap(honest, me, lane, me.node.0.into(), &[(Liar::errors(name, 2), log)])
+        });
+        rig.load(500);
+        kill_all_but(&mut rig, witness);
+        leaves.iter().for_each(|leave| leave.0.store(20, Relaxed));
+        (0..20).for_each(|_| rig.offer());
+        rig.load(5000);
+        assert!(leaves.iter().all(|leave| leave.0.load(Relaxed) == 0));
+        let named = named(&mut rig);
+        assert_ne!(named, ["first"], "known bug: the second liar is not named by x{witness}");
+        assert_eq!(named, ["first", "second"]);
+    }
+}

@@ -59,6 +59,7 @@ pub struct Rig {
     /// When each receiver got each batch.
     pub delivered: BTreeMap<NodeId, Vec<Time>>,
     pub answer: Option<Answer>,
+    pub batch_bytes: usize,
 }
 
 /// Two disjoint paths from `s` to `x`, of which the one through `a` is shorter.
@@ -68,8 +69,8 @@ pub fn two_paths() -> Sample {
     relays.receiver("x", &["c", "e"]).attach("m", Role::Monitor, &["b", "e"])
 }
 
-fn payload(seq: usize) -> Bytes {
-    (0..3000).map(|at| (seq * 31 + at * 7 + at / 256) as u8).collect()
+fn payload(seq: usize, bytes: usize) -> Bytes {
+    (0..bytes).map(|at| (seq * 31 + at * 7 + at / 256) as u8).collect()
 }
 
 impl Rig {
@@ -89,6 +90,7 @@ impl Rig {
             offered: Vec::new(),
             delivered: BTreeMap::new(),
             answer: None,
+            batch_bytes: 3000,
         };
         sample.draft.nodes.iter().for_each(|node| rig.start(&node.name));
         rig.wait(2000);
@@ -142,7 +144,7 @@ impl Rig {
                     Answer::Delivery(Delivery::Batch { batch, .. }) => {
                         let delivered = self.delivered.get_mut(&node).unwrap();
                         delivered.push(self.world.now());
-                        assert_eq!(*batch.payload(), payload(delivered.len()));
+                        assert_eq!(*batch.payload(), payload(delivered.len(), self.batch_bytes));
                     }
                     Answer::Delivery(_)
                     | Answer::History(_)
@@ -159,22 +161,27 @@ impl Rig {
     /// Offers 50 batches a second.
     pub fn load(&mut self, millis: u64) {
         for _ in 0..millis / 20 {
-            self.offered.push(self.world.now());
-            let request = self.offered.len() as u64;
-            let publish = Publish {
-                publisher: "p".into(),
-                request,
-                resumes: false,
-                repeats: false,
-                epoch: None,
-                made: None,
-                valid_for_ms: None,
-                to: Default::default(),
-                payload: payload(self.offered.len()),
-            };
-            self.world.request(self.id("s"), STREAM, Request::Publish { ticket: request, publish });
+            self.offer();
             self.wait(20);
         }
+    }
+
+    /// Offers one batch.
+    pub fn offer(&mut self) {
+        self.offered.push(self.world.now());
+        let request = self.offered.len() as u64;
+        let publish = Publish {
+            publisher: "p".into(),
+            request,
+            resumes: false,
+            repeats: false,
+            epoch: None,
+            made: None,
+            valid_for_ms: None,
+            to: Default::default(),
+            payload: payload(self.offered.len(), self.batch_bytes),
+        };
+        self.world.request(self.id("s"), STREAM, Request::Publish { ticket: request, publish });
     }
 
     /// Checks that every receiver gets everything, and returns the worst delay.
