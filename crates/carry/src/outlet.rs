@@ -159,6 +159,10 @@ impl Outlet {
                 self.offers.mute(link, out.now);
                 false
             }
+            Some(Signal::Wake) => {
+                self.offers.wake(link, out.now);
+                false
+            }
             _ => true,
         });
     }

@@ -137,10 +137,11 @@ fn patience(BoundPlan { plan, mesh }: &BoundPlan, feeds: &[Feed]) -> BTreeMap<Li
     let takes = |feed: &Feed| crossing(feed).map_or(Duration::ZERO, |(delay, sending)| delay + sending);
     let emitted = plan.emitted(feeds, |_, feed| feed.map(takes).unwrap_or_default());
     let usual = reached(&emitted, feeds, takes);
+    let grace = Feed::grace(mesh.within_ms(plan.stream));
     let patience = |feed: &Feed| {
         let (delay, sending) = crossing(feed)?;
-        let first = Feed::GRACE + usual.saturating_sub(*emitted.get(&feed.parent)? + delay);
-        Some((feed.link?, Patience { first, again: Feed::GRACE + 2 * delay + sending }))
+        let first = grace + usual.saturating_sub(*emitted.get(&feed.parent)? + delay);
+        Some((feed.link?, Patience { first, again: grace + 2 * delay + sending }))
     };
     feeds.iter().filter(|feed| feed.is_dormant()).filter_map(patience).collect()
 }

@@ -57,8 +57,10 @@ impl Leeway {
 fn slack(plan: &Plan, topology: &Topology, within_ms: u32) -> Duration {
     let usual =
         (FORESEEN * within_ms).saturating_sub(delay(plan, topology) + FLIGHT_AT_A_HOP * plan.hops() as u32);
-    let round =
-        (FORESEEN_ROUND * within_ms).saturating_sub(Duration::from_millis(plan.extensions.detour_ms.into()));
+    // The plan's figure has the least grace in it.
+    let detour =
+        Duration::from_millis(plan.extensions.detour_ms.into()) + Feed::grace(within_ms) - Feed::GRACE;
+    let round = (FORESEEN_ROUND * within_ms).saturating_sub(detour);
     if round < LEAST_COMMIT { usual } else { usual.min(round) }
 }
 

@@ -182,6 +182,12 @@ impl Feed {
     /// busy relay's time slices, and leaves most of a batch's 50 ms for the way round.
     pub const GRACE: Duration = Duration::from_millis(10);
 
+    /// The same for a stream with this `within_ms`, whose flights are larger in step. It stops at half the time for which a
+    /// dormant parent keeps a parcel.
+    pub fn grace(within_ms: u32) -> Duration {
+        (Self::GRACE * within_ms / rankcast_topology::USUAL_WITHIN_MS).clamp(Self::GRACE, 5 * Self::GRACE)
+    }
+
     /// Whether it carries only the flights that its child calls for. Its parent may be any stage, even a later one.
     pub fn is_dormant(&self) -> bool {
         self.flow == 0

@@ -13,13 +13,12 @@
 
 use std::time::Duration;
 
-use rankcast_plan::Feed;
 use rankcast_wire::Time;
 
-/// A flight that has queued for longer than this has used up what a detour could save it.
-const LATE: Duration = Feed::GRACE.saturating_mul(4);
-/// A call and its answer take less than this, so one that can help has closed the breaker before it opens.
-const LASTING: Duration = Feed::GRACE.saturating_mul(5);
+/// A flight that has queued for longer than so many graces has used up what a detour could save it.
+const LATE: u32 = 4;
+/// A call and its answer take less than so many graces, so one that can help has closed the breaker before it opens.
+const LASTING: u32 = 5;
 /// The longest that a silent usual feed holds calls back. By then repair has taken over.
 const LONGEST_OPEN: Duration = Duration::from_millis(250);
 /// The least delay is that of the last one or two such periods. So a way that has become longer for good comes to count as
@@ -46,12 +45,12 @@ pub struct Breaker {
 
 impl Breaker {
     /// Takes the first copy of a flight, whose signed header says when it was `accepted`.
-    pub fn arrived(&mut self, accepted: Time, by_usual_feed: bool, now: Time) {
+    pub fn arrived(&mut self, accepted: Time, by_usual_feed: bool, grace: Duration, now: Time) {
         let queued = self.base.excess(accepted, now);
         self.state = match self.state {
-            _ if queued <= LATE => State::Closed,
+            _ if queued <= LATE * grace => State::Closed,
             State::Closed => State::Late { since: now },
-            State::Late { since } if now < since + LASTING => self.state,
+            State::Late { since } if now < since + LASTING * grace => self.state,
             // A feed that is so late may well pause for as long.
             _ if by_usual_feed => State::Open { until: now + queued.min(LONGEST_OPEN) },
             state => state,

@@ -71,11 +71,11 @@ impl State {
     }
 
     fn after_call(self, now: Time) -> Self {
-        let since = match self {
-            Self::Awake { since, until } if now < until + RELAPSE => since,
-            _ => now,
+        let (since, until) = match self {
+            Self::Awake { since, until } if now < until + RELAPSE => (since, until),
+            _ => (now, now),
         };
-        Self::Awake { since, until: now + now.since(since).min(LONGEST_STATE) }
+        Self::Awake { since, until: until.max(now + now.since(since).min(LONGEST_STATE)) }
     }
 }
 
@@ -174,6 +174,12 @@ impl Offers {
     pub fn mute(&mut self, link: LinkId, now: Time) {
         let child = self.children.entry(link).or_default();
         (child.state, child.muted_until) = (State::Dormant, now + LONGEST_STATE);
+    }
+
+    /// Takes a child's word that its feed is to run, be that a dormant or a muted one.
+    pub fn wake(&mut self, link: LinkId, now: Time) {
+        let child = self.children.entry(link).or_default();
+        (child.state, child.muted_until) = (State::Awake { since: now, until: now + LONGEST_STATE }, now);
     }
 
     pub fn is_muted(&self, link: LinkId, now: Time) -> bool {

@@ -108,7 +108,7 @@ fn race(lag_ms: u64) -> [Vec<Option<Signal>>; 2] {
         calls.fed(HONEST, end, false, &mut out);
         calls.have(end);
         if end > lag_ms {
-            calls.fed_as_usual(LIAR, end - lag_ms, true, &mut out);
+            calls.fed_as_usual(LIAR, end - lag_ms - 1..end - lag_ms, true, &mut out);
         }
         calls.tick(&mut out);
         out.now = out.now + Duration::from_millis(1);

@@ -1,4 +1,4 @@
-//! The small frames of dormant feeds: a parent's notice, and a child's call or mute.
+//! The small frames of dormant feeds: a parent's notice, and a child's call, mute or wake.
 
 use bytes::{BufMut, Bytes};
 use rankcast_wire::Seq;
@@ -9,6 +9,7 @@ use super::frame::{FRAME_HEAD_BYTES, Head, Kind};
 const NOTICE: u8 = 1;
 const CALL: u8 = 2;
 const MUTE: u8 = 3;
+const WAKE: u8 = 4;
 const ENTRY_BYTES: usize = size_of::<Seq>() + 1;
 
 /// A frame about some flights, each named by the number after its last batch.
@@ -20,6 +21,8 @@ pub enum Signal {
     Call(Vec<(Seq, u8)>),
     /// The child wants only notices of its usual feed, until it next calls.
     Mute,
+    /// The child wants every flight of a dormant or muted feed.
+    Wake,
 }
 
 impl Signal {
@@ -33,6 +36,7 @@ impl Signal {
             NOTICE => Self::Notice,
             CALL => Self::Call,
             MUTE => return Some(Self::Mute),
+            WAKE => return Some(Self::Wake),
             _ => return None,
         };
         let entries = frame[FRAME_HEAD_BYTES..].as_chunks::<ENTRY_BYTES>().0.iter().take(Self::MOST_FLIGHTS);
@@ -45,6 +49,7 @@ impl Signal {
             Self::Notice(flights) => (NOTICE, &flights[..]),
             Self::Call(flights) => (CALL, &flights[..]),
             Self::Mute => (MUTE, &[][..]),
+            Self::Wake => (WAKE, &[][..]),
         };
         let mut frame = Head { kind: Kind::Request, generation, index: 0, serial: 0 }.bytes().to_vec();
         for &(end, count) in flights.iter().take(Self::MOST_FLIGHTS) {

@@ -183,7 +183,7 @@ impl Gate {
                 patience.first = Duration::ZERO;
             }
             self.calls.notice(link, flights, patience, out.now);
-        } else if let Some(spared) = self.calls.muted_notice(link, flights, out) {
+        } else if let Some(spared) = self.calls.muted_notice(link, flights, self.grace(), out) {
             // A muted feed is charged with just what it would be if it ran.
             let is_late = |route| self.lateness.is_late(spared.start, route, true, out.now);
             if !self.window.newest_routes().any(is_late) {
@@ -191,6 +191,10 @@ impl Gate {
                     (spared.end - spared.start).min(MAX_EXPECTED);
             }
         }
+    }
+
+    fn grace(&self) -> Duration {
+        Feed::grace(self.mesh.within_ms(self.stream))
     }
 
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Passed {
@@ -338,7 +342,8 @@ impl Gate {
             return Err(State::Refused);
         };
         if !stale {
-            self.calls.breaker.arrived(terms.header().accepted, !route.feeds[feed].is_dormant(), out.now);
+            let (is_usual, grace) = (!route.feeds[feed].is_dormant(), self.grace());
+            self.calls.breaker.arrived(terms.header().accepted, is_usual, grace, out.now);
         }
         let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
         passed.opened.extend((!stale).then_some(Opened { flight, terms, route }));
@@ -367,7 +372,7 @@ impl Gate {
             if fresh.route.feeds[feed].is_dormant() {
                 self.calls.fed(link, end, fresh.is_covered(), out);
             } else {
-                self.calls.fed_as_usual(link, end, fresh.is_covered(), out);
+                self.calls.fed_as_usual(link, fresh.terms.header().seqs(), fresh.is_covered(), out);
             }
             let ends = fresh.route.stages.is_empty() || self.calls.has(end);
             let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, out.now);
