@@ -120,9 +120,9 @@ impl Calls {
         if out.now.since(self.muted[&link].told) >= 2 * LONGEST_STATE {
             return None;
         }
-        self.race.reach(0..last, out.now);
-        self.review(link, last, out);
         let end = self.had.range(..=last).next_back().copied().unwrap_or(last.min(self.floor));
+        self.race.reach(0..last.min(end + MOST_HAD as u64), out.now);
+        self.review(link, last, out);
         self.muted.get_mut(&link)?.reached = from.max(end);
         (from < end).then_some(from..end)
     }

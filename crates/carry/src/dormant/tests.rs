@@ -118,12 +118,57 @@ fn race(lag_ms: u64) -> [Vec<Option<Signal>>; 2] {
 
 #[test]
 fn an_awake_feed_takes_the_place_of_a_usual_one_that_is_far_behind_and_of_no_other() {
-    assert_eq!(race(5), [[], []]);
+    let [awake, usual] = race(5);
+    assert!(usual.is_empty() && !awake.is_empty() && awake.iter().all(|it| *it == Some(Signal::DISMISSAL)));
     let [awake, usual] = race(60);
+    let (wakes, calls): (Vec<_>, Vec<_>) = awake.iter().partition(|it| **it == Some(Signal::Wake));
     assert!(
-        awake.len() > 80 && awake.iter().all(|it| matches!(it, Some(Signal::Call(one)) if one.len() == 1))
+        calls.len() > 80 && calls.iter().all(|it| matches!(it, Some(Signal::Call(one)) if one.len() == 1))
     );
-    assert_eq!(usual, vec![Some(Signal::Mute); 9]);
+    assert_eq!((wakes.len(), usual), (10, vec![Some(Signal::Mute); 10]));
+}
+
+/// A child that has had to call for the flight that ends there, which its usual feed then brings.
+fn hand_over(calls: &mut Calls, end: u64, out: &mut Outbox) {
+    calls.notice(HONEST, vec![(end, u8::MAX)], PATIENCE, out.now);
+    calls.tick(out);
+    calls.fed(HONEST, end, false, out);
+    calls.have(end);
+    calls.fed_as_usual(LIAR, end - 1..end, true, out);
+    assert_eq!(sent(out, LIAR).last(), Some(&Some(Signal::Mute)));
+}
+
+#[test]
+fn a_feed_that_is_on_time_only_while_muted_is_tried_ever_more_seldom() {
+    let (mut calls, mut out, mut end) = (Calls::default(), outbox(), 0);
+    for hold_ms in [250, 500, 1000, 2000, 4000, 4000] {
+        end += 1;
+        hand_over(&mut calls, end, &mut out);
+        let began = out.now;
+        while sent(&out, LIAR).last() != Some(&Some(Signal::Wake)) {
+            (end, out.now) = (end + 1, out.now + Duration::from_millis(50));
+            calls.muted_notice(LIAR, vec![(end, u8::MAX)], Feed::GRACE, &mut out);
+            calls.tick(&mut out);
+            calls.fed(HONEST, end, false, &mut out);
+            calls.have(end);
+        }
+        assert_eq!(out.now.since(began).as_millis(), hold_ms);
+    }
+}
+
+#[test]
+fn a_detour_that_fails_in_an_overload_costs_one_wait() {
+    let (mut calls, mut out) = (Calls::default(), outbox());
+    hand_over(&mut calls, 1, &mut out);
+    for _ in 0..4 {
+        out.now = out.now + Duration::from_millis(60);
+        calls.breaker.arrived(Time(0), true, Feed::GRACE, out.now);
+    }
+    calls.muted_notice(LIAR, vec![(2, u8::MAX)], Feed::GRACE, &mut out);
+    out.now = out.now + Feed::GRACE;
+    assert!(calls.deadline() == Some(out.now) && out.now < calls.breaker.open_until());
+    calls.tick(&mut out);
+    assert!(sent(&out, LIAR).ends_with(&[Some(Signal::Call(vec![(2, 0)])), Some(Signal::Wake)]));
 }
 
 #[test]
@@ -151,7 +196,7 @@ fn wait_after(flights: &[(u64, bool)]) -> u128 {
     let (mut calls, mut now) = (Calls::default(), outbox().now);
     for &(took, by_usual_feed) in flights {
         now = now + Duration::from_millis(30);
-        calls.breaker.arrived(Time(now.0 - 1000 * took), by_usual_feed, now);
+        calls.breaker.arrived(Time(now.0 - 1000 * took), by_usual_feed, Feed::GRACE, now);
     }
     calls.notice(HONEST, vec![(7, 0)], PATIENCE, now);
     calls.deadline().unwrap().since(now).as_millis()
@@ -169,9 +214,13 @@ fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
 
 #[test]
 fn every_signal_is_read_as_it_was_sent() {
-    for signal in
-        [Signal::DISMISSAL, Signal::Mute, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])]
-    {
+    for signal in [
+        Signal::DISMISSAL,
+        Signal::Mute,
+        Signal::Wake,
+        Signal::Call(vec![(7, 1)]),
+        Signal::Notice(vec![(7, 0), (9, 3)]),
+    ] {
         assert!(
             signal.frames().iter().all(|frame| Signal::parse(frame).as_ref() == Some(&signal)),
             "{signal:?}"

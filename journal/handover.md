@@ -1,0 +1,32 @@
+# One feed at a time
+
+**Problem.** Where both ways to a node were nearly out of processor time, [most flights came by both](credit.md#second-copies).
+
+A build that printed every parcel and signal showed why. Waking a feed added it, and did not replace the other. Muting and dismissing each took 100 ms of unbroken evidence, which a lag of about 10 ms never gives.
+And a muted relay, being relieved, was at once a little ahead, and was called back with no wait. On seed 10 its receivers got three quarters of their flights twice.
+
+## The design
+
+A child now runs one feed. A usual feed that brings a flight after a call has brought it is muted at once, and the winner is woken in the same step. An awake feed whose flight the usual one brings in time is dismissed at once.
+A muted feed gets the same grace as a dormant one, and a detour is held for 0.25 s, or twice the last hold after a relapse. A feed that leaves flights out is still never muted, so that it is still charged.
+
+`starved-ways-take-turns` in the simulator. The middle rows were switches in two trial builds.
+
+| bytes a byte; slowest batch, ms | seed 10 | seed 5 |
+| --- | --- | --- |
+| before | 2.88; 100 | 1.94; 106 |
+| no calls at all | 1.50; **1,071** | 1.57; **432** |
+| a grace for muted feeds, alone | 2.61; 84 | 1.86; 97 |
+| *lost:* that, and a call does not end the muting | 2.59; 84 | 1.84; 99 |
+| *lost:* the grace, and muting after 20 ms | 2.47; 108 | 1.69; 73 |
+| *lost:* those two, and a hold of 2 s | 2.17; 73 | 1.70; 83 |
+| dismissing at once, alone | 2.32; 195 | 1.73; 98 |
+| muting and waking at once, alone | 2.67; 185 | 1.92; 113 |
+| both | 2.24; 101 | 1.73; 91 |
+| and the grace | 1.90; **327** | 1.67; 86 |
+| and a called flight decides a race too | 1.90; 90 | 1.61; 56 |
+| **as built,** with holds that double | 1.84; 74 | 1.66; 64 |
+
+The 327 had repairs. By the code, an open breaker dismissed the dormant feed and barred calls to the muted one, which left neither. It now does neither during a detour.
+
+Of seeds 11 to 28, five were over 1.9 before, with 2.06 to 2.78 and 65 to 120 ms. Those now have 1.62 to 1.70, and 60 to 83 ms. All links' packets fell by 21 to 30%.
