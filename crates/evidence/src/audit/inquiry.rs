@@ -14,7 +14,6 @@ use super::{
     asks::Asks,
     case::Case,
     crowds::crowds,
-    queue::Kind,
     replay::{Place, Replay},
     work,
 };
@@ -41,10 +40,6 @@ const SPELL: Duration = Duration::from_secs(60);
 const EXTRA_MS: u64 = 1_000;
 /// The milliseconds that can be saved up, for errors of a kind that has been rare. That is about four turns.
 const SAVED_MS: u64 = 2 * EXTRA_MS;
-/// A kind of error is lasting after so many audits with no [`LULL`]. It is more than the 20 lies that must name a relay, so
-/// each of those has a draw of its own.
-const LASTING: u8 = 24;
-const LULL: Duration = Duration::from_secs(1);
 /// A suspect is listed as unverifiable after so many inquiries in a row came to nothing.
 const FAILURES: u8 = 3;
 /// The least time between two notices that a stream is dirty.
@@ -67,10 +62,6 @@ struct Inquiry {
 #[derive(Debug)]
 pub(super) struct Inquiries {
     next_turn: BTreeMap<Suspect, Time>,
-    /// For lasting errors: until when a suspect's turn is left to the receivers that were drawn.
-    ceded_until: BTreeMap<Suspect, Time>,
-    /// For each kind of error: its audits since the last lull, and when the latest was.
-    runs: BTreeMap<Kind, (u8, Time)>,
     /// Each kind of error has extra turns of its own, so that the known liar's usual ones do not use them up.
     extras: BTreeMap<(Suspect, Finding), Budget>,
     /// How many inquiries in a row have come to nothing.
@@ -87,8 +78,6 @@ impl Inquiries {
     pub fn new(identity: &Identity) -> Self {
         Self {
             next_turn: BTreeMap::new(),
-            ceded_until: BTreeMap::new(),
-            runs: BTreeMap::new(),
             extras: BTreeMap::new(),
             failures: BTreeMap::new(),
             open: BTreeMap::new(),
@@ -113,7 +102,7 @@ impl Inquiries {
         }
         self.notify(job, out);
         self.next_turn.retain(|_, &mut turn| out.now < turn + SPELL);
-        let (crowds, is_lasting) = (crowds(case), self.extend_run(job, out.now) > LASTING);
+        let crowds = crowds(case);
         let turn = |&at: &Place| {
             let suspect = suspect(&job.terms, at);
             (*self.next_turn.entry(suspect).or_insert(out.now), suspect, at)
@@ -124,20 +113,8 @@ impl Inquiries {
             let extras = self.extras.entry((suspect, job.finding)).or_insert(Budget::new(1_000.0, SAVED_MS));
             let is_drawn =
                 crowds.get(&at).is_none_or(|&crowd| crowd <= DRAWN || self.asks.draw() % crowd < DRAWN);
-            let ceded_until = self.ceded_until.entry(suspect).or_default();
-            let has_turn = turn <= out.now && (!is_lasting || *ceded_until <= out.now);
-            let has_extra = extras.holds_at(0) <= out.now;
-            // A lost draw uses up the turn. If each error brought another draw, every receiver would soon win one.
-            if is_lasting && !is_drawn {
-                if has_turn {
-                    *ceded_until = out.now + Duration::from_millis(self.asks.draw() % TURN_MS);
-                }
-                if has_extra {
-                    extras.charge(out.now, self.asks.draw() % EXTRA_MS);
-                }
-            }
-            let extra = is_drawn && has_extra && self.asks.has_room(out.now);
-            let due = is_drawn && (unexplained || has_turn) || extra || turn + OVERDUE <= out.now;
+            let extra = is_drawn && extras.holds_at(0) <= out.now && self.asks.has_room(out.now);
+            let due = is_drawn && (unexplained || turn <= out.now) || extra || turn + OVERDUE <= out.now;
             if due && self.open.len() < OPEN[usize::from(unexplained)] && !case.cites_forgery(at) {
                 if extra {
                     extras.charge(out.now, self.asks.draw() % EXTRA_MS);
@@ -146,14 +123,6 @@ impl Inquiries {
                 self.inquire(suspect, at, &mut case.replay, liars, out);
             }
         }
-    }
-
-    /// Counts an audit, and returns how many its kind of error has had since the last lull.
-    fn extend_run(&mut self, job: &Job, now: Time) -> u8 {
-        let (audits, latest) = self.runs.entry((job.terms.header().stream, job.finding)).or_default();
-        *audits = if now.since(*latest) < LULL { audits.saturating_add(1) } else { 1 };
-        *latest = now;
-        *audits
     }
 
     fn notify(&mut self, job: &Job, out: &mut Outbox) {
