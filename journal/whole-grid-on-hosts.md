@@ -44,7 +44,7 @@ So others wait longer than the 300 ms of a failover and the 50 of a relay's fail
 
 - **The collapse needs no cluster.** `scripts/regions.py --size 2 1` on 8 cores, at 600 a second, brings 43 to 45% by repair and sheds over 500,000 frames. Flights of 11 cost as much there as flights of 5.6.
 - Nodes leave the feed at 250 ms of growing lateness whatever `within_ms` says, and a relay stays off it for up to 10 s while a child is behind. The wait before a call and the breaker ignore `within_ms` too. Light streams get no credit.
-- Nine in ten corrected batches are audited at low rates, and the draw that should limit inquiries is repeated at each audit. A change that made a lost draw use up the turn was left out untimed, since it lowers the odds of catching a second liar.
+- Nine in ten corrected batches are audited at low rates, and the draw that should limit inquiries is repeated at each audit. A change that made a lost draw use up the turn was left out untimed, since it lowers the odds of catching a second liar. [Timed later](sharing-inquiries.md#what-a-lasting-liar-costs) on two regions, it gained nothing.
 - **Wrong guess:** that 6.7 GB of `evidence_bytes_sent` were answers to inquiries. That counter is the headers and trails of ordinary frames.
 - **Wrong guess:** that dormant feeds cause the collapse. On one machine they sent 3 to 4% of the bytes.
 - Saving a held-off proof at once was left out too: its scenario passed without it, so nothing showed that it mends the lost proof. [A later test did](bugs/naming-held-proof-dies-in-a-restart.md).
