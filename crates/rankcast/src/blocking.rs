@@ -5,7 +5,19 @@ use std::{
     os::fd::AsFd,
 };
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+/// Which of the `wanted` events hold now, with those that show that the other end has gone.
+pub fn events(file: impl AsFd, wanted: PollFlags) -> io::Result<PollFlags> {
+    await_events(file, wanted, Some(&Timespec::default()))
+}
+
+/// The same, once there are any or the `timeout` has passed.
+pub fn await_events(file: impl AsFd, wanted: PollFlags, timeout: Option<&Timespec>) -> io::Result<PollFlags> {
+    let mut look = [PollFd::new(&file, wanted)];
+    rustix::io::retry_on_intr(|| poll(&mut look, timeout))?;
+    Ok(look[0].revents())
+}
 
 /// It leaves the flag alone, since that program relies on it.
 pub struct Blocking<T>(pub T);
@@ -15,7 +27,7 @@ impl<T: AsFd> Blocking<T> {
         loop {
             match call(&mut self.0) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.0, ready)], None))?;
+                    await_events(&self.0, ready, None)?;
                 }
                 result => return result,
             }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use rankcast_client::clock;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::PollFlags;
 
 /// The time between looks, which is the most that they add to an age.
 const LOOK: Duration = Duration::from_millis(10);
@@ -110,7 +110,7 @@ impl Read for Input {
         // A look must not miss bytes that have left the pipe and are not yet counted, nor wait for a read.
         // This also waits for the first writer of a named pipe.
         if self.is_watched {
-            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.shared.file, PollFlags::IN)], None))?;
+            crate::blocking::await_events(&self.shared.file, PollFlags::IN, None)?;
         }
         let mut progress = self.shared.lock();
         let len = (&self.shared.file).read(buffer)?;

@@ -5,18 +5,17 @@ use std::{
     io::{self, Read},
     os::unix::{fs::FileExt, process::CommandExt},
     process::{Command, Stdio},
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::Ordering::SeqCst,
 };
 
 use anyhow::{Context, Result, ensure};
 use rankcast_client::{Event, Kind, MAX_REPLY_BYTES};
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::sink::{Flags, Record, Sink};
+use super::sink::{Record, Shared, Sink};
 
 pub struct Exec {
     pub script: String,
-    pub succeeded: AtomicU64,
 }
 
 impl Sink for Exec {
@@ -24,8 +23,8 @@ impl Sink for Exec {
         records > 0
     }
 
-    fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
-        for Record { event, replier, .. } in records.iter().take_while(|_| !flags.is_stopped()) {
+    fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
+        for Record { event, replier, .. } in records.iter().take_while(|_| !shared.is_stopped()) {
             let Event { stream, kind: Kind::Batch(batch) } = event else { continue };
             // It is whole before the command starts. A pipe would end short if this process were killed.
             let input = File::from(memfd_create("batch", MemfdFlags::CLOEXEC)?);
@@ -58,12 +57,8 @@ impl Sink for Exec {
             {
                 tracing::warn!("batch {seq} of stream {stream} is acknowledged without its reply: {error}");
             }
-            self.succeeded.fetch_add(1, SeqCst);
+            shared.acknowledged.fetch_add(1, SeqCst);
         }
         Ok(())
-    }
-
-    fn acknowledged(&self) -> Result<u64> {
-        Ok(self.succeeded.load(SeqCst))
     }
 }

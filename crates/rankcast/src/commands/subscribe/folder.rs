@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow};
 use rankcast_client::{Event, Kind};
 use rustix::fs::{Advice, Mode, OFlags, fadvise, openat};
 
-use super::sink::{Flags, Record, Sink};
+use super::sink::{Record, Shared, Sink};
 
 /// Batches that are ready go to the disk together, and share its flushes.
 const MAX_GROUP: usize = 64;
@@ -34,7 +34,6 @@ pub struct Folder {
     group: AtomicUsize,
     /// What a lone batch's sync took in microseconds, or a quicker one since. A smaller group would not save that.
     lone_us: AtomicU64,
-    written: AtomicU64,
 }
 
 impl Folder {
@@ -45,8 +44,8 @@ impl Folder {
         fs::create_dir_all(path)
             .and_then(|()| parents.try_for_each(|parent| File::open(parent)?.sync_all()))
             .with_context(|| format!("cannot make {}", path.display()))?;
-        let (run, group, lone_us, written) = (getrandom::u32()?, 1.into(), 0.into(), 0.into());
-        Ok(Self { path: path.into(), syncs_names, run, group, lone_us, written })
+        let (run, group, lone_us) = (getrandom::u32()?, 1.into(), 0.into());
+        Ok(Self { path: path.into(), syncs_names, run, group, lone_us })
     }
 
     /// Sizes the next group by what one of `count` took, and its `first` sync.
@@ -86,7 +85,7 @@ impl Folder {
 
     /// Drafts are made in the folder as it was opened, and renamed by its path. So if the path has come to lead
     /// elsewhere that fails, and otherwise the folder that is synced is the one that has the names.
-    fn write_group(&self, records: &[Record], flags: &Flags) -> Result<()> {
+    fn write_group(&self, records: &[Record], shared: &Shared) -> Result<()> {
         let access = if self.syncs_names { OFlags::RDONLY } else { OFlags::PATH };
         let folder = File::from(rustix::fs::open(&self.path, access | OFlags::CLOEXEC, Mode::empty())?);
         // All go to the disk before any is waited for. Those before a failure still appear.
@@ -97,10 +96,10 @@ impl Folder {
         let renamed = thread::scope(|scope| {
             // They only run ahead of the loop below, which does without any that cannot start.
             for share in drafts.chunks(SHARE).skip(1) {
-                let ahead = share.iter().flatten().take_while(|_| !flags.is_stopped());
+                let ahead = share.iter().flatten().take_while(|_| !shared.is_stopped());
                 _ = thread::Builder::new().spawn_scoped(scope, || ahead.for_each(|draft| _ = draft.sync()));
             }
-            drafts.iter().take_while(|_| !flags.is_stopped()).try_for_each(|files| {
+            drafts.iter().take_while(|_| !shared.is_stopped()).try_for_each(|files| {
                 files.iter().try_for_each(Draft::commit)?;
                 first.get_or_insert_with(|| syncing.elapsed());
                 named += 1;
@@ -109,7 +108,7 @@ impl Folder {
         });
         first.into_iter().for_each(|first| self.pace(records.len(), began.elapsed(), first));
         self.syncs_names.then(|| folder.sync_all()).transpose()?;
-        self.written.fetch_add(named, SeqCst);
+        shared.acknowledged.fetch_add(named, SeqCst);
         renamed.and(drafted)
     }
 }
@@ -119,12 +118,8 @@ impl Sink for Folder {
         records >= self.group.load(SeqCst)
     }
 
-    fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
-        self.write_group(records, flags).with_context(|| format!("cannot write in {}", self.path.display()))
-    }
-
-    fn acknowledged(&self) -> Result<u64> {
-        Ok(self.written.load(SeqCst))
+    fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
+        self.write_group(records, shared).with_context(|| format!("cannot write in {}", self.path.display()))
     }
 }
 

@@ -83,17 +83,12 @@ pub fn notice(kind: &Kind) -> String {
 
 fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Value {
     let base64 = |bytes: &[u8]| (!bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
-    match kind {
-        Kind::Begin(position) => {
-            json!({"event": "begin", "stream": stream, "position": position.to_string()})
-        }
-        Kind::Passed(seqs) => {
-            json!({"event": "passed", "stream": stream, "first": seqs.start, "next": seqs.end})
-        }
-        Kind::NewConsumer => json!({"event": "new_consumer", "stream": stream}),
+    let mut object = match kind {
+        Kind::Begin(position) => json!({"event": "begin", "position": position.to_string()}),
+        Kind::Passed(seqs) => json!({"event": "passed", "first": seqs.start, "next": seqs.end}),
+        Kind::NewConsumer => json!({"event": "new_consumer"}),
         Kind::Batch(batch) => json!({
             "event": "batch",
-            "stream": stream,
             "seq": batch.seq,
             "publisher": batch.publisher,
             "request": batch.request,
@@ -105,7 +100,6 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
         }),
         Kind::Gap { seqs, cause, notice } => json!({
             "event": "gap",
-            "stream": stream,
             "first": seqs.start,
             "next": seqs.end,
             "cause": match cause {
@@ -116,8 +110,8 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
             },
             "notice": base64(notice),
         }),
-        Kind::State(state) => {
-            json!({"event": "state", "stream": stream, "state": format!("{state:?}").to_lowercase()})
-        }
-    }
+        Kind::State(state) => json!({"event": "state", "state": format!("{state:?}").to_lowercase()}),
+    };
+    object["stream"] = json!(stream);
+    object
 }

@@ -10,7 +10,7 @@ mod sink;
 mod socket;
 mod stdout;
 
-use std::{path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rankcast_client::{Client, Endpoint, Position, Start, Subscriber};
@@ -22,7 +22,7 @@ use self::{
     format::Format,
     position_file::{PositionFile, key},
     pump::Pump,
-    sink::{Flags, Sink},
+    sink::{Shared, Sink},
     stdout::Stdout,
 };
 use crate::{block_on, connect::TlsArgs, stop};
@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long = "stream", value_name = "STREAM")]
     streams: Vec<String>,
     /// Where to start if no position is saved: oldest, now or DEPLOYMENT/STREAM/NUMBER
-    #[arg(long, value_name = "START", required_unless_present_any = ["position", "consumer"])]
+    #[arg(long, value_name = "START", value_parser = origin, required_unless_present_any = ["position", "consumer"])]
     from: Option<Origin>,
     /// Resume after the last batch that was acknowledged under this name, which the receivers keep. Needs --exec or
     /// --out. A new name starts at --from, or else at the oldest batch
@@ -101,15 +101,11 @@ enum Origin {
     At(Position),
 }
 
-impl FromStr for Origin {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.to_lowercase().as_str() {
-            "oldest" => Ok(Self::Oldest),
-            "now" => Ok(Self::Now),
-            _ => text.parse().map(Self::At).map_err(|_| "write oldest, now or DEPLOYMENT/STREAM/NUMBER"),
-        }
+fn origin(text: &str) -> Result<Origin, &'static str> {
+    match text.to_lowercase().as_str() {
+        "oldest" => Ok(Origin::Oldest),
+        "now" => Ok(Origin::Now),
+        _ => text.parse().map(Origin::At).map_err(|_| "write oldest, now or DEPLOYMENT/STREAM/NUMBER"),
     }
 }
 
@@ -120,7 +116,7 @@ pub fn run(args: Args) -> Result<()> {
     let file = args.position.as_deref().map(PositionFile::open).transpose()?;
     let sink = open_sink(&args, file.as_ref())?;
     let stop = stop::signal(|| "stopped while the output was busy: the next start may repeat some".into())?;
-    let flags = Arc::new(Flags { ending: false.into(), stopped: rankcast_service::stop_flag()? });
+    let shared = Arc::new(Shared { stopped: rankcast_service::stop_flag()?, ..Shared::default() });
     block_on(async {
         let mut stop = std::pin::pin!(stop);
         let from = args.from.as_ref().or(args.consumer.as_ref().map(|_| &Origin::Oldest));
@@ -137,7 +133,7 @@ pub fn run(args: Args) -> Result<()> {
         });
         let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers).passed(true);
         let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
-        Pump::new(&args, subscriber, sink, file, flags).run(stop).await
+        Pump::new(&args, subscriber, sink, file, shared).run(stop).await
     })
 }
 
@@ -146,7 +142,7 @@ fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> 
     let format = if args.format == Format::Text && args.count == Some(1) { Format::Raw } else { args.format };
     Ok(match (&args.exec, &args.out, &args.consumer) {
         (Some(script), ..) if script.trim().is_empty() => bail!("--exec is empty: give it a command"),
-        (Some(script), ..) => Arc::new(Exec { script: script.clone(), succeeded: 0.into() }),
+        (Some(script), ..) => Arc::new(Exec { script: script.clone() }),
         (_, Some(folder), consumer) => Arc::new(Folder::new(folder, file.is_some() || consumer.is_some())?),
         (.., Some(_)) => bail!("--consumer needs --exec CMD or --out FOLDER, to acknowledge batches"),
         _ => Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note)).transpose()?)?),
@@ -188,12 +184,11 @@ async fn streams_taken(
 
 fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
     Ok(match (saved.and_then(|file| file.positions.get(&key(&stream))), from) {
-        (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
-        (None, Some(Origin::At(position))) if key(&position.stream) == key(&stream) => {
+        (Some(position), _) | (None, Some(Origin::At(position))) if key(&position.stream) == key(&stream) => {
             Start::At(Position { stream, ..position.clone() })
         }
         (None, Some(Origin::Oldest)) => Start::Oldest(stream),
         (None, Some(Origin::Now)) => Start::Now(stream),
-        (None, _) => bail!("stream {stream} has no position yet: add --from oldest or --from now"),
+        _ => bail!("stream {stream} has no position yet: add --from oldest or --from now"),
     })
 }

@@ -56,9 +56,7 @@ impl PositionFile {
     }
 
     pub fn set(&mut self, position: Position) {
-        let key = key(&position.stream);
-        self.unsaved |= self.positions.get(&key) != Some(&position);
-        self.positions.insert(key, position);
+        self.unsaved |= self.positions.insert(key(&position.stream), position.clone()) != Some(position);
     }
 
     /// If any stream has moved: the work that saves the positions.

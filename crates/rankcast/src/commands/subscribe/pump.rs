@@ -9,13 +9,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use rankcast_client::{Event, Kind, Position, Subscriber};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::{task::JoinSet, time};
 
 use super::{
     Args,
     format::{self, Format},
     position_file::PositionFile,
-    sink::{Flags, Record, Sink, Task},
+    sink::{Record, Shared, Sink},
 };
 
 /// A crash repeats at most this much of the output.
@@ -32,14 +32,15 @@ pub struct Pump<'a> {
     subscriber: Subscriber,
     sink: Arc<dyn Sink>,
     file: Option<PositionFile>,
-    flags: Arc<Flags>,
+    shared: Arc<Shared>,
     /// The records that wait for the sink, and their size.
     group: (Vec<Record>, usize),
     /// How many records there have been, and the positions that hold once so many are acknowledged.
     records: u64,
     ahead: VecDeque<(u64, Position)>,
-    writing: Task,
-    saving: Task,
+    /// Each holds at most one task.
+    writing: JoinSet<Result<()>>,
+    saving: JoinSet<Result<()>>,
     /// Whether a save comes before the next write.
     must_save: bool,
 }
@@ -50,10 +51,10 @@ impl<'a> Pump<'a> {
         subscriber: Subscriber,
         sink: Arc<dyn Sink>,
         file: Option<PositionFile>,
-        flags: Arc<Flags>,
+        shared: Arc<Shared>,
     ) -> Self {
         let (group, records, ahead, writing, saving, must_save) = Default::default();
-        Self { args, subscriber, sink, file, flags, group, records, ahead, writing, saving, must_save }
+        Self { args, subscriber, sink, file, shared, group, records, ahead, writing, saving, must_save }
     }
 
     /// Runs until `stop`, a failure or the count's end. However it ends, it saves what has been acknowledged.
@@ -63,62 +64,62 @@ impl<'a> Pump<'a> {
             () = stop => Ok(()),
             end = self.follow() => end,
         };
-        let end = end.and(self.writing.join().await);
+        let end = end.and(join(&mut self.writing).await);
         self.advance()?;
         if self.subscriber.consumer().is_some() {
             return end.and(self.subscriber.flush().await.context("the next start may repeat batches"));
         }
-        self.saving.join().await?;
+        join(&mut self.saving).await?;
         self.linger().await?;
         self.save()?;
-        self.saving.join().await.and(end)
+        join(&mut self.saving).await.and(end)
     }
 
     /// Waits for a reader to take the rest. One that took it after the exit would act on it again at the next start.
     async fn linger(&mut self) -> Result<()> {
         let (mut hint, mut stopped) = (Some(Instant::now() + TO_HINT), None);
         while self.file.is_some() && self.sink.is_awaiting_reader(SAVE_INTERVAL)? {
-            if self.flags.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
+            if self.shared.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
                 tracing::warn!("the output has not all been read, so the next start repeats the rest");
                 break;
             } else if hint.take_if(|hint| *hint <= Instant::now()).is_some() {
                 tracing::warn!("with --position, this command ends only once its output has all been read");
             }
             self.save()?;
-            self.saving.join().await?;
+            join(&mut self.saving).await?;
         }
         Ok(())
     }
 
     async fn follow(&mut self) -> Result<()> {
         let (mut left, mut end) = (self.args.count.unwrap_or(u64::MAX), Ok(()));
-        let mut saves = interval(SAVE_INTERVAL);
-        saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut saves = time::interval(SAVE_INTERVAL);
+        saves.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
         // What was accepted before a refusal is still written.
-        while left > 0 || self.writing.is_running() || !self.group.0.is_empty() {
-            self.flags.ending.store(left <= LAST_BATCHES, SeqCst);
-            if !self.saving.is_running() && std::mem::take(&mut self.must_save) {
+        while left > 0 || !self.writing.is_empty() || !self.group.0.is_empty() {
+            self.shared.ending.store(left <= LAST_BATCHES, SeqCst);
+            if self.saving.is_empty() && std::mem::take(&mut self.must_save) {
                 self.save()?;
             }
-            let is_idle = !self.writing.is_running() && !self.saving.is_running();
+            let is_idle = self.writing.is_empty() && self.saving.is_empty();
             let has_room = is_idle && !self.sink.is_full(self.group.0.len(), self.group.1);
             let subscriber = &mut self.subscriber;
             let next =
                 async { if has_room { subscriber.next().await } else { subscriber.next_notice().await } };
             tokio::select! {
                 biased;
-                written = self.writing.join(), if self.writing.is_running() => written.and_then(|()| self.advance())?,
+                written = join(&mut self.writing), if !self.writing.is_empty() => written.and_then(|()| self.advance())?,
                 // Linux reports a failed write to the disk only once, so no later save may pass it.
-                saved = self.saving.join(), if self.saving.is_running() => saved.inspect_err(|_| self.file = None)?,
-                _ = saves.tick(), if !self.saving.is_running() => self.must_save = true,
+                saved = join(&mut self.saving), if !self.saving.is_empty() => saved.inspect_err(|_| self.file = None)?,
+                _ = saves.tick(), if self.saving.is_empty() => self.must_save = true,
                 event = next, if left > 0 => {
                     left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
                     end = event.map_err(Into::into).and_then(|event| self.accept(event));
                     left = if end.is_ok() { left } else { 0 };
                 }
                 () = async {}, if is_idle && !self.group.0.is_empty() => {
-                    let (sink, flags, (group, _)) = (self.sink.clone(), self.flags.clone(), std::mem::take(&mut self.group));
-                    self.writing.start(move || sink.write(&group, &flags));
+                    let (sink, shared, (group, _)) = (self.sink.clone(), self.shared.clone(), std::mem::take(&mut self.group));
+                    self.writing.spawn_blocking(move || sink.write(&group, &shared));
                 }
             }
         }
@@ -155,7 +156,8 @@ impl<'a> Pump<'a> {
     }
 
     fn advance(&mut self) -> Result<()> {
-        let acknowledged = self.sink.acknowledged()?;
+        self.sink.acknowledge_read(&self.shared)?;
+        let acknowledged = self.shared.acknowledged.load(SeqCst);
         while let Some((_, position)) = self.ahead.pop_front_if(|(records, _)| *records <= acknowledged) {
             self.subscriber.consumer().map(|consumer| consumer.ack(&position)).transpose()?;
             self.file.iter_mut().for_each(|file| file.set(position.clone()));
@@ -167,8 +169,13 @@ impl<'a> Pump<'a> {
         self.advance()?;
         if let (Some(save), sink) = (self.file.as_mut().and_then(PositionFile::save), self.sink.clone()) {
             let unsynced = "the output did not reach its disk, so the position stays where it was";
-            self.saving.start(move || sink.sync().context(unsynced).and_then(|()| save()));
+            self.saving.spawn_blocking(move || sink.sync().context(unsynced).and_then(|()| save()));
         }
         Ok(())
     }
+}
+
+/// Waits for the task to end, if there is one. This is cancel safe.
+async fn join(task: &mut JoinSet<Result<()>>) -> Result<()> {
+    task.join_next().await.transpose()?.unwrap_or(Ok(()))
 }

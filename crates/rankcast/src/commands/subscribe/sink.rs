@@ -3,14 +3,13 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
 
 use anyhow::Result;
 use rankcast_client::{Consumer, Event, Kind};
-use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A batch, or under `--format json` any event, and when its age held.
 pub struct Record {
@@ -33,12 +32,14 @@ pub trait Sink: Send + Sync {
     fn is_full(&self, records: usize, bytes: usize) -> bool;
 
     /// Writes records in order, up to a failure or a stop.
-    fn write(&self, records: &[Record], flags: &Flags) -> Result<()>;
+    fn write(&self, records: &[Record], shared: &Shared) -> Result<()>;
 
-    /// How many records are acknowledged, so that the position may pass them.
-    fn acknowledged(&self) -> Result<u64>;
+    /// Acknowledges the records that a reader has taken since they were written.
+    fn acknowledge_read(&self, _: &Shared) -> Result<()> {
+        Ok(())
+    }
 
-    /// Makes those outlast a power cut, if they do not yet.
+    /// Makes acknowledged records outlast a power cut, if they do not yet.
     fn sync(&self) -> Result<()> {
         Ok(())
     }
@@ -49,38 +50,19 @@ pub trait Sink: Send + Sync {
     }
 }
 
-/// What a write that is under way must know.
-pub struct Flags {
+/// What the pump shares with a write that is under way.
+#[derive(Default)]
+pub struct Shared {
+    /// How many records the position may pass.
+    pub acknowledged: AtomicU64,
     /// The end of a `--count` is near, and a reader may be waiting for it.
     pub ending: AtomicBool,
     /// No further record is to be begun.
     pub stopped: Arc<AtomicBool>,
 }
 
-impl Flags {
+impl Shared {
     pub fn is_stopped(&self) -> bool {
         self.stopped.load(SeqCst)
-    }
-}
-
-/// Work on another thread, one piece at a time.
-#[derive(Default)]
-pub struct Task(Option<JoinHandle<Result<()>>>);
-
-impl Task {
-    pub fn is_running(&self) -> bool {
-        self.0.is_some()
-    }
-
-    pub fn start(&mut self, work: impl FnOnce() -> Result<()> + Send + 'static) {
-        assert!(self.0.replace(spawn_blocking(work)).is_none(), "the last piece has been joined");
-    }
-
-    /// Waits for any work to end. This is cancel safe.
-    pub async fn join(&mut self) -> Result<()> {
-        let Some(work) = &mut self.0 else { return Ok(()) };
-        let result = work.await;
-        self.0 = None;
-        result?
     }
 }

@@ -11,10 +11,12 @@ use std::{
 };
 
 use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
+    event::PollFlags,
     net::{AddressFamily, SocketType, sockopt},
 };
 use uapi::c;
+
+use crate::blocking::events;
 
 #[derive(Default)]
 pub struct Socket {
@@ -53,13 +55,6 @@ impl Socket {
         let taken = if dropped { 0 } else { written.saturating_sub(queued) };
         Ok(self.taken.fetch_max(taken, SeqCst).max(taken))
     }
-}
-
-/// Which of the `wanted` events hold now, with those that show that the reader has gone.
-pub fn events(file: &File, wanted: PollFlags) -> io::Result<PollFlags> {
-    let mut look = [PollFd::new(file, wanted)];
-    rustix::io::retry_on_intr(|| poll(&mut look, Some(&Timespec::default())))?;
-    Ok(look[0].revents())
 }
 
 /// The memory that unread bytes take.

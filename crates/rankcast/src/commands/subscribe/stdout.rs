@@ -22,10 +22,10 @@ use rustix::{event::PollFlags, pipe};
 use super::{
     append::{self, Note},
     format::Format,
-    sink::{Flags, Record, Sink},
-    socket::{Socket, events},
+    sink::{Record, Shared, Sink},
+    socket::Socket,
 };
-use crate::blocking::Blocking;
+use crate::blocking::{Blocking, events};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How often a pipe is looked at: often at first, for a quick reader's sake. Linux has no event for a dry one.
@@ -52,8 +52,8 @@ pub struct Stdout {
     whole: AtomicU64,
     /// Whether the disk has refused to sync the file, or to take half a record back.
     may_be_torn: AtomicBool,
-    /// How many records are acknowledged, and where each later one ends.
-    ends: Mutex<(u64, VecDeque<u64>)>,
+    /// Where each record ends that is not yet acknowledged.
+    ends: Mutex<VecDeque<u64>>,
 }
 
 impl Stdout {
@@ -77,13 +77,13 @@ impl Stdout {
     }
 
     /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
-    fn write_runs(&self, bytes: &[u8], mut ends: &[usize], flags: &Flags) -> Result<()> {
+    fn write_runs(&self, bytes: &[u8], mut ends: &[usize], shared: &Shared) -> Result<()> {
         let (limit, mut start) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
         while let Some(run) = ends.split_off(..ends.partition_point(|&end| end <= start + limit).max(1)) {
             let (end, mut at) = (run[run.len() - 1], start);
-            self.wait_until(|| Ok(flags.is_stopped() || self.has_room(end - start)?))?;
+            self.wait_until(|| Ok(shared.is_stopped() || self.has_room(end - start)?))?;
             let mut result = Ok(());
-            while at < end && result.is_ok() && !(at == start && flags.is_stopped()) {
+            while at < end && result.is_ok() && !(at == start && shared.is_stopped()) {
                 let write = || Blocking(&self.file).write(&bytes[at..end]);
                 let written = self.socket.as_ref().map_or_else(write, |socket| socket.watch(end - at, write));
                 result = written.map(|len| at += len);
@@ -95,7 +95,7 @@ impl Stdout {
                 self.whole.store(end.inspect_err(|_| self.may_be_torn.store(true, SeqCst))?, SeqCst);
             }
             let before = self.written.fetch_add(len as u64, SeqCst);
-            let unread = &mut self.ends.lock().expect("never poisoned").1;
+            let unread = &mut self.ends.lock().expect("never poisoned");
             unread.extend(whole.iter().map(|end| before + (end - start) as u64));
             if at < end {
                 return Ok(result?);
@@ -140,30 +140,31 @@ impl Sink for Stdout {
         bytes > self.group_bytes.load(SeqCst)
     }
 
-    fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
+    fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
         let size = records.iter().map(Record::size).sum::<usize>();
         let (began, mut bytes, mut ends) = (Instant::now(), Vec::with_capacity(size), Vec::new());
         // Those before a bad one are still written.
         let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
         let encoded = records.iter().try_for_each(encode);
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
-        self.write_runs(&bytes, &ends, flags)?;
+        self.write_runs(&bytes, &ends, shared)?;
         self.wait_until(|| {
             let unread = self.unread()?;
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
-            Ok(unread == 0 || is_unheeded || flags.ending.load(SeqCst) || flags.is_stopped())
+            Ok(unread == 0 || is_unheeded || shared.ending.load(SeqCst) || shared.is_stopped())
         })?;
         let next = size as f64 * ROUND.div_duration_f64(began.elapsed()).min(2.0);
         self.group_bytes.store(MAX_GROUP_BYTES.min(next as usize), SeqCst);
-        self.acknowledged().and(encoded)
+        self.acknowledge_read(shared).and(encoded)
     }
 
-    fn acknowledged(&self) -> Result<u64> {
+    fn acknowledge_read(&self, shared: &Shared) -> Result<()> {
         // Read first, so that a write meanwhile only lowers the count.
         let taken = self.written.load(SeqCst).saturating_sub(self.unread()?);
-        let (count, ends) = &mut *self.ends.lock().expect("never poisoned");
-        *count += ends.drain(..ends.partition_point(|&end| end <= taken)).count() as u64;
-        Ok(*count)
+        let ends = &mut *self.ends.lock().expect("never poisoned");
+        let read = ends.drain(..ends.partition_point(|&end| end <= taken));
+        shared.acknowledged.fetch_add(read.count() as u64, SeqCst);
+        Ok(())
     }
 
     fn sync(&self) -> Result<()> {
