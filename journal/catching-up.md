@@ -72,8 +72,7 @@ and without timing their spread: 4 s again. Frames alone would need a congestion
 A receiver that has lacked a quarter of a second of the stream for as long again, beyond a round trip's worth, tells its uplinks that it is behind. So does a relay whose children all have.
 It is current again when it lacks only what is in flight. On links with room for both repair and the feed, that and the round trip's worth are up to four times as much, since each hop waits for what it lost.
 
-A receiver also leaves the feed for a subscription that is halfway to expiry, and gains nothing in the room that the feed leaves. The current ones then get batches up to 3 s late.
-So it does not for a replay, beside a timely subscription, or beside one that lags by under 9 s in a stream with a `valid_for` below that.
+A receiver also leaves the feed for a subscription that is halfway to expiry, and gains nothing in the room that the feed leaves. [The current ones go first](complete-or-timely.md#serving-both).
 
 A receiver that falls behind within 15 s of rejoining the feed stays on repair for 30 s, since its way may carry the stream and not its coded packets.
 

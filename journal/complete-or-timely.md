@@ -53,7 +53,7 @@ a returning reader has a history, and a replay has none. Replays share an eighth
 
 At first a subscription ended that only once it had begun. So every receiver said "away" for a moment, which was enough to move `shared-queue-of-seconds` onto a failing draw.
 
-**A reader that returns after five minutes, beside a current one,** gets the fifth of the link that the feed leaves. At the default bound it still lost batches, in 136 gaps. This is a real trade-off, and both sides are in the code:
+**A reader that returns after five minutes, beside a current one,** gets the fifth of the link that the feed leaves. At the default bound it still lost batches, in 136 gaps. That looked like a real trade-off:
 
 | on a link of 12 Mbit/s, for a stream of 5.8 | the returning reader | the current reader's slowest batch |
 | --- | --- | --- |
@@ -72,10 +72,54 @@ Elsewhere the loss stays, with an expected failure. It also ends if the reader r
 | and a reader that lags by 9 s keeps no feed on | none, in all three |
 
 Beside a current reader of commands that are valid for 1 s, it still loses 4,079 at the default bound. The feed leaves 2.4 Mbit/s, so 300 s of a stream of 5.8 take 725 s, and the last 89 s of them expire first.
-To serve both, a relay would have to push batches uncoded, which nobody has built. Until then fresh commands come first.
+I thought that to serve both, a relay would have to push batches uncoded. [It need not](#serving-both).
 
 **A job of full batches among tiny ones** was traced, and not mended. Tiny batches need a window of over 100 to outrun the stream on a round trip of 0.6 s. So 137 requests were out when the job was seen, which is 53 s of a link of 1 Mbit/s.
 The link was never idle, but its last 13 s went to expired batches, and 864 later ones expired. No window in batches can be right for both sizes: the sender must hold back what a cancel could still save. At the default bound nothing is lost.
+
+## Serving both
+
+The trade-off rested on the current reader's 2.5 to 2.9 s off the feed. The windows explain that figure. The backlog has 0.5 s of the link outstanding, which takes five times as long in the fifth that the feed leaves.
+The first live requests waited behind it, and the component tests fix a message's time when it is queued. Whole nodes take 835 ms, since their queue speeds up as the feed goes.
+
+So a rescue now has three more parts, and no `valid_for` or timely subscription keeps the feed on (a1534d66). No message changed. These are single runs of `crates/sim/tests/mesh/returning.rs`:
+a stream of 5.8 Mbit/s, 11 as a feed, on a link of 14 and 5 ms. A reader returns after 45 s of the 60 that are kept. Each part was taken out alone.
+
+| | the current reader's slowest batch, ms | its mean over the run, ms |
+| --- | --- | --- |
+| all three | 278 | 88 |
+| without polling for a fresh head every 100 ms | 495 | 133 |
+| without holding the backlog to what the link answers in a round trip and 50 ms | 726 | 205 |
+| without letting the long queue drain before the feed goes | 391 | 104 |
+| none | 835 | 229 |
+| the feed stays on, and 634 batches expire | 80 | 33 |
+
+The decision changed too. It had taken up to 12 s, counted the lag in batches, passed over replays, and given up near the edge of expiry. Each of those loses batches that would fit.
+Now it begins when a lag past halfway has grown by 1 s, and lasts while the backlog does. If the reader still loses ground the queue lengthens, since losses or a slow disk could leave the link idle.
+
+| case, with commands valid for 1 s | expired, before | now | stale, before | now | slowest now, s |
+| --- | --- | --- | --- | --- | --- |
+| a link of 5, 25 or 75 ms | 632 to 635 | 0 | 0 | 0 | 0.28, 0.34, 0.54 |
+| 150 ms | 633 | 0 | 0 | 9 | 0.91 |
+| 300 ms | 1,197 | 0 | 0 | **1,972** | 2.3 |
+| 55 s away | 1,130 | 0 | 0 | 0 | 0.29 |
+| a link of 12 Mbit/s | 368 | 0 | 1,503 | 0 | 0.70 |
+| the narrow link is a trunk of 50 ms | 600 | 0 | 0 | 0 | 0.46 |
+| 1% loss | 211 | 0 | 0 | 0 | 0.45 |
+| 15% loss, 50 ms | 0 | 0 | 51 | 145 | 1.3 |
+| undeclared capacity, 50 ms | 1,638 | 0 | 3,086 | 151 | 3.2 |
+| five full batches a second on 4 Mbit/s | 88 | 0 | 0 | 18 | 1.0 |
+| 7.7 Mbit/s on 13, which cannot carry both | 792 | 357 | 0 | 12 | 1.0 |
+| the same on two trunks of 6.5* | 577 | 152 | 0 | **1,237** | 3.9 |
+| another receiver's feed fills the trunk* | 579 | **649** | 0 | 0 | 0.08 |
+
+\* "Before" is the new build with the rescue switched off.
+
+So it has costs. A fetched batch crosses the way three times, and on a round trip of 0.6 s that outlasts a second. I chose that over the loss, since a stale batch is still delivered and marked.
+Where another receiver's feed is the limit, a rescue frees nothing, and 4% fewer are fetched. I did not trace that, nor the delay behind two trunks.
+
+Two guesses at the latter failed. Refusing the feed outright left 1,194 stale, and using the second uplink before the first has a queue left 1,201.
+Pushing batches uncoded would save a round trip and the poll's wait. It needs a new message, or requests that stand beyond the head, which every rule for a late link would have to except. It was not built.
 
 ## What is left
 
