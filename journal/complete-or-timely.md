@@ -121,6 +121,9 @@ Where another receiver's feed is the limit, a rescue frees nothing, and 4% fewer
 Two guesses at the latter failed. Refusing the feed outright left 1,194 stale, and using the second uplink before the first has a queue left 1,201.
 Pushing batches uncoded would save a round trip and the poll's wait. It needs a new message, or requests that stand beyond the head, which every rule for a late link would have to except. It was not built.
 
+In the lab's `reader-returns-beside-a-current-one`, 1,094 batches had expired. Now none does, and the other reader's slowest takes 291 ms.
+The seven failing scenarios that lose batches at the retention time were run again with `--keep 600`, and no promise broke in 200 seeds.
+
 ## What is left
 
 Catching up still ends seconds late after heavy loss, and below a liar on nearly full links. Those need repair that the sender paces.
