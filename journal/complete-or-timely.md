@@ -119,6 +119,7 @@ So it has costs. A fetched batch crosses the way three times, and on a round tri
 Where another receiver's feed is the limit, a rescue frees nothing, and 4% fewer are fetched. I did not trace that, nor the delay behind two trunks.
 
 Two guesses at the latter failed. Refusing the feed outright left 1,194 stale, and using the second uplink before the first has a queue left 1,201.
+Asking the link with the shortest queue (e1e6c671) halved the slowest to 2.0 s, and left 1,092 stale. With a second receiver behind two trunks, it raised the stale from 220 to 342, so it was taken back.
 Pushing batches uncoded would save a round trip and the poll's wait. It needs a new message, or requests that stand beyond the head, which every rule for a late link would have to except. It was not built.
 
 In the lab's `reader-returns-beside-a-current-one`, 1,094 batches had expired. Now none does, and the other reader's slowest takes 291 ms.
