@@ -8,7 +8,7 @@ And a muted relay, being relieved, was at once a little ahead, and was called ba
 ## The design
 
 A child now runs one feed. A usual feed that brings a flight after a call has brought it is muted at once, and the winner is woken in the same step. An awake feed whose flight the usual one brings in time is dismissed at once.
-A muted feed gets the same grace as a dormant one, and a detour is held for 0.25 s, or twice the last hold after a relapse. A feed that leaves flights out is still never muted, so that it is still charged.
+A muted feed gets the same grace as a dormant one, and a detour is held for 4 s if it keeps up. A feed that leaves flights out is still never muted, so that it is still charged.
 
 `starved-ways-take-turns` in the simulator. The middle rows were switches in two trial builds.
 
@@ -25,7 +25,7 @@ A muted feed gets the same grace as a dormant one, and a detour is held for 0.25
 | both | 2.24; 101 | 1.73; 91 |
 | and the grace | 1.90; **327** | 1.67; 86 |
 | and a called flight decides a race too | 1.90; 90 | 1.61; 56 |
-| **as built,** with holds that double | 1.84; 74 | 1.66; 64 |
+| and holds that double from 0.25 to 4 s (adc70642) | 1.84; 74 | 1.66; 64 |
 
 The 327 had repairs. By the code, an open breaker dismissed the dormant feed and barred calls to the muted one, which left neither. It now does neither during a detour.
 
@@ -33,6 +33,19 @@ Of seeds 11 to 28, five were over 1.9 before, with 2.06 to 2.78 and 65 to 120 ms
 Two other seeds that were rerun went from 1.62 and 1.63 to 1.61 and 1.62, and from 57 and 61 ms to 57 and 64.
 
 A real fault is answered as quickly. With `scripts/relay_faults.py --sim`, no run was slower: seven at 1,540 a second, and all 19 at 5.
+
+## The hold
+
+Every other figure here has the holds that double. With that day's other changes merged, seed 10 just failed its bound of 1.9. A fixed hold did as well or better on bytes at all six seeds tried, and is simpler.
+
+| the first hold, s | seed 10: bytes a byte; ms | five other hard seeds |
+| --- | --- | --- |
+| 0.25 | 1.90; 85 | 1.64 to 1.73; 60 to 106 |
+| 1 | 1.89; 116 | 1.61 to 1.70; 52 to 106 |
+| 2 | 1.88; 77 | 1.63 to 1.68; 57 to 106 |
+| **4, and so no doubling** | 1.73; 77 | 1.61 to 1.68; 48 to 106 |
+
+Its price is that one hiccup keeps a child on the longer way for 4 s, and a standby mixing.
 
 ## Real processes
 

@@ -20,10 +20,9 @@ use super::offers::LONGEST_STATE;
 
 /// A usual feed is relied on again once it has left out no flight for this long. Otherwise each drop would cost a wait.
 const UNRELIABLE: Duration = Feed::GRACE.saturating_mul(10);
-/// A relay that is relieved of its children is soon on time, and late again if they all return. So a detour is held for
-/// longer than a queue takes to drain, and twice as long after each relapse.
-const SHORTEST_HOLD: Duration = Duration::from_millis(250);
-const LONGEST_HOLD: Duration = Duration::from_secs(4);
+/// A relay that is relieved of its children is soon on time, and late again if they all return. Each return costs
+/// second copies, so a detour that keeps up is held for this long. See journal/handover.md.
+const HOLD: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub struct Race {
@@ -34,8 +33,7 @@ pub struct Race {
     /// How far the usual feeds have come, and until when they are not relied on.
     reached: Seq,
     unreliable_until: Time,
-    /// The last detour's hold, and its end.
-    hold: Duration,
+    /// The end of the last detour's hold.
     held_until: Time,
 }
 
@@ -67,9 +65,7 @@ impl Race {
     /// Begins or renews a detour.
     pub fn hand_over(&mut self, link: LinkId, now: Time) {
         if self.detour(now).is_none() {
-            let longer = if now < self.held_until + LONGEST_HOLD { 2 * self.hold } else { Duration::ZERO };
-            self.hold = longer.clamp(SHORTEST_HOLD, LONGEST_HOLD);
-            self.held_until = now + self.hold;
+            self.held_until = now + HOLD;
         }
         self.lead = Lead::Detour { link, lapses: now + LONGEST_STATE };
     }
