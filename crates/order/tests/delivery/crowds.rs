@@ -224,6 +224,8 @@ fn a_returning_subscriber_that_is_far_from_expiry_delays_no_batch() {
 /// missing 27,000 fit in the 600 s until the last expires.
 #[test]
 fn a_link_that_cannot_carry_both_subscribers_costs_only_what_does_not_fit_and_then_has_its_feed_again() {
-    let (lost, [_, lately]) = return_after_minutes(10.0, Some(1000), false, [540, 680]);
-    assert!((1..=6660).contains(&lost) && lately == ms(5), "{lost} lost, {lately:?}");
+    for valid_for_ms in [None, Some(1000)] {
+        let (lost, [_, lately]) = return_after_minutes(10.0, valid_for_ms, false, [540, 680]);
+        assert!((1..=6660).contains(&lost) && lately == ms(5), "{lost} lost, {lately:?}");
+    }
 }
