@@ -65,14 +65,20 @@ fn only_a_withholders_own_links_are_reported_in_a_generated_mesh() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, text).unwrap();
         let summary = check(&simulate(&recipe(file.path()).scenario(1).unwrap()).unwrap());
-        let withholding = summary.bad_links.iter().filter(|bad| bad.kind == LinkFault::Withholding);
+        let withholding = summary.bad_links.iter().filter(|bad| is_charge(bad.kind));
+        assert!(withholding.clone().all(|bad| bad.kind == LinkFault::Withholding), "{summary}");
         let senders = BTreeSet::from_iter(withholding.map(|bad| &bad.ends[0]));
         assert!(summary.ok && senders == summary.liars.iter().collect(), "{senders:?}\n{summary}");
     }
 }
 
+/// A monitor has two names for a feed that is late or missing.
+fn is_charge(kind: LinkFault) -> bool {
+    matches!(kind, LinkFault::Withholding | LinkFault::Overloaded)
+}
+
 fn reports_withholding(summary: &Summary) -> bool {
-    summary.bad_links.iter().any(|bad| bad.kind == LinkFault::Withholding)
+    summary.bad_links.iter().any(|bad| is_charge(bad.kind))
 }
 
 #[test]

@@ -25,10 +25,13 @@ use crate::{
 
 const STREAM: StreamId = StreamId(0);
 
-/// The links that the monitor has ever logged as withholding.
+/// The links that the monitor has ever logged as withholding, and those that it called overloaded.
 fn charged(rig: &Rig) -> Vec<String> {
     let links = rig.events.iter().filter_map(|(node, event)| match event {
         Event::BadLink { ends, kind: LinkFault::Withholding, .. } if node == "m" => Some(ends.join(">")),
+        Event::BadLink { ends, kind: LinkFault::Overloaded, .. } if node == "m" => {
+            Some(ends.join(">") + " as overloaded")
+        }
         _ => None,
     });
     BTreeSet::from_iter(links).into_iter().collect()
