@@ -313,3 +313,19 @@ A second reader found the first stricter, though it leaves that bug with no expe
 | --- | --- |
 | The lab's liar gives auditors a second of its packets, where it gave 64 | `second-liar-at-the-full-rate-hidden` gives up none, and holds. With quarantine off it is an expected failure ([why](containing-liars.md#the-labs-eased-liar)) |
 | The test writer got its epoch 10 ms late | It has had it at once since 22428144. The whole-mesh test of an epoch that comes before any keeper's answer had gone in e43faf5e. It is back as `first_commands_have_ages_though_the_writer_has_its_epoch…`, which also checks every age, and passes |
+
+# From 572f9adc to 8799292f
+
+A model that wrote none of these changes read every changed test and scenario.
+
+| test | what changed | judgement |
+| --- | --- | --- |
+| `a_returning_subscriber_delays_no_batch…` (a1534d66) | Beside one that was away for 300 s, a timely subscriber or a perishable batch may take 300 ms, for 5. The 5 ms now hold at 200 s away | **Looser on delay,** on purpose: the old limit demanded the feed that cost the other its batches. No batch may now be lost or stale, and the other two cases went from 3,500 ms to 300 |
+| `the_live_feed_comes_back…` (a1534d66) | The feed must be back by 620 s, for 270 | **Looser on time,** and it now bounds the loss. It had dropped the case with no `valid_for`, which is back |
+| tests that no sound link is reported (b8262ee3) | None changed, but a report may now be called `overloaded`, which they did not count | **Weaker, and mended** in `simulate.rs` and `withholding.rs` |
+| `no_link_is_called_withholding_because…` (b8262ee3) | An expected failure must pass | The same shares. Such links may still be reported, as `overloaded` |
+| `an_awake_feed_takes_the_place…` (adc70642) | It expects dismissals, and ten mutes and wakes for nine mutes | It states the new signals. A usual feed that is 5 ms behind must still be left alone |
+| `a_feed_that_is_on_time_only_while_muted…` (419419fe) | A hold of 4 s, for one that doubles | It states the new time exactly |
+| `starved-ways-take-turns`, a file's confirmation, and two of returning subscribers | Expected failures must pass | The same limits and seeds |
+
+All other hunks follow a changed signature, move a helper, or add cases.
