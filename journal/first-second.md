@@ -39,3 +39,5 @@ Naming took 19 ms on processes, against 10. **The 50 ms are still missed.** Six 
 The outside check restarted the one receiver, of 43, that a lie had reached, 0.3 s after the last lie. The liar was never named on 6 of 8 seeds, as audits and proofs had waited in memory for a crowd that never saw it.
 Now audits do not wait, since only an audit shows who lied. A proof waits only for the receivers below the liar's child, which must have got the same lie. Inquiries are spread over a third of a second.
 All 8 seeds then name it (`only-victim-restarts-in-a-crowd`). The figures above are from before this change.
+
+The rest of that second turned out to be [a prepared heap that nobody used](prepared-heap.md).

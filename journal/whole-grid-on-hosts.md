@@ -48,3 +48,8 @@ So others wait longer than the 300 ms of a failover and the 50 of a relay's fail
 - **Wrong guess:** that 6.7 GB of `evidence_bytes_sent` were answers to inquiries. That counter is the headers and trails of ordinary frames.
 - **Wrong guess:** that dormant feeds cause the collapse. On one machine they sent 3 to 4% of the bytes.
 - Saving a held-off proof at once was left out too: its scenario passed without it, so nothing showed that it mends the lost proof. [A later test did](bugs/naming-held-proof-dies-in-a-restart.md).
+
+## Again, without the collapse
+
+**The question.** Nodes now [tell overload from their own queues](own-queue.md) and [hand over between feeds](handover.md), which two regions on one machine showed. Does the whole grid then keep up with 1,000 or 2,000 a second?
+What does it carry with quarantine on, as deployments have it, and does a real loss of power at a writer's host lose anything? Only the same 54 hosts can say.

@@ -34,6 +34,11 @@ pub(crate) fn busiest_load(mesh: &Mesh, node: NodeId) -> u64 {
     carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).max().unwrap_or(0)
 }
 
+/// The same of all the mesh's streams.
+pub(crate) fn mesh_load(mesh: &Mesh) -> u64 {
+    mesh.streams.values().map(|stream| stream_load(mesh, stream)).sum()
+}
+
 fn stream_load(mesh: &Mesh, stream: &Stream) -> u64 {
     let (generations, len) = mesh.generations(stream);
     generations * (len as u64 + BATCH_OVERHEAD) + (u64::from(stream.rate) - generations) * BUNDLED_OVERHEAD
