@@ -119,6 +119,12 @@ impl Progress {
                 (reading.request, reading.next) = (request, seq + 1);
                 self.delivered += u64::from(line.reader == 0);
             }
+            // An earlier run on this host has logged these.
+            Got::Streak(ref streak) => {
+                (reading.request, reading.next) =
+                    (streak.request + streak.count - 1, streak.seq + streak.count);
+                self.delivered += streak.count;
+            }
             Got::Expired { next, .. } | Got::Voided { next, .. } => reading.next = next,
             Got::Live => {
                 return self.unready -= usize::from(!std::mem::replace(&mut reading.been_live, true));
@@ -179,5 +185,24 @@ impl Progress {
                 .iter()
                 .all(|it| it.confirmed.is_none_or(|confirmed| confirmed >= it.acknowledged))
             && running.flat_map(|(_, streams)| streams).all(current)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        records::Streak,
+        scenario::{Flags, Recipe},
+    };
+
+    #[test]
+    fn a_host_that_lost_power_resumes_after_the_streaks_that_it_logged() {
+        let scenario = Recipe::new(Flags::default()).unwrap().scenario(1).unwrap();
+        let receiver = &scenario.nodes.iter().find(|node| node.takes(&scenario.streams[0])).unwrap().name;
+        let mut progress = Progress::new(&scenario);
+        let got = Got::Streak(Streak { seq: 1, request: 1, count: 241, ..Streak::default() }.into());
+        progress.received(receiver, 0, &Received { stream: 0, reader: 0, got });
+        assert_eq!((progress.position(receiver, 0, 0), progress.delivered), (242, 241));
     }
 }
