@@ -49,3 +49,7 @@ The third batch is not the cause. 9bcb6f2a held it for up to 10 ms, to leave wit
 
 58a69ca0 then gave 38.7 and 39.1, and 37.1 with commands 0.1 s apart. So the target is missed on a busy disk. One batch and its reply take 11 ms there through the C library, so the gateway adds nothing to its two.
 What is left is to fetch the ticket without a commit, for which the mesh has no message. A ticket fetched ahead would put a dead station's command in doubt.
+
+## A master that never began
+
+The manual's example hung once in CI. On three busy cores, 7 of 579 starts of the `c104` 2.2.1 client connected and then sent no byte at all, so the gateway had no STARTDT to answer. The example and the test now ask it to send one.

@@ -13,6 +13,9 @@ breaker = connection.add_station(common_address=17).add_point(
 client.start()
 while connection.state != c104.ConnectionState.OPEN:
     time.sleep(0.1)
+    # On a busy machine, c104 sometimes connects and sends no STARTDT.
+    if connection.state == c104.ConnectionState.OPEN_MUTED:
+        connection.unmute()
 breaker.value = c104.Double.OFF
 is_confirmed = breaker.transmit(c104.Cot.ACTIVATION)
 client.stop()

@@ -123,6 +123,10 @@ def test_each_kind_of_command_and_the_rtus_answers_arrive_byte_for_byte(plant):
     connection.on_send_raw(at_master("from master"))
     client.start()
     plant.grid.stack.callback(client.stop)
+    eventually("the master's connection", lambda: connection.is_connected)
+    # On a busy machine, c104 sometimes connects and sends no STARTDT.
+    if connection.state == c104.ConnectionState.OPEN_MUTED:
+        connection.unmute()
     eventually("the master", lambda: connection.state == c104.ConnectionState.OPEN)
 
     kinds = [
