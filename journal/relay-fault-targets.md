@@ -17,7 +17,7 @@ Each fault is a run of `scripts/relay_faults.py`, with three uneven sources and 
 | drops 30% | 40, 40; 31, 32; 36; **176** | |
 | delays by 100 ms | 35, 39; 31, 32; 43; **157** | |
 | all restart, 1 s apart | **53;** 45; 50; **1,071** | The 53 was the same before the handover, and was not traced. The real peak fell behind |
-| a key is rotated | 39, 27; 32, 19; 31; **342, 274** | Sessions do not outlive a key |
+| a key is rotated | 39, 27; 32, 19; 31; **342, 274** | |
 | a topology is applied | 27; 19; 26; **262** | |
 | a liar is planned around | 27; 20; 26; **277** | |
 | the same on capped uplinks | 20; **253; 230; 986** | At 20 Mbit/s one batch takes 30 ms to send, and acknowledgements alone took up to 191 ms. A liar [adds nothing to that](dormant-feeds.md#as-built-with-each-faults-slowest-batch). The real peak fell behind |

@@ -48,3 +48,18 @@ Three runs before these overlapped our own tests, which filled the cores: 9.3 s 
 | the log's nemesis | 10,000 new seeds | all held: 7,400,000 to 7,409,999, half of them with failover | |
 | failover at 2,000 a second, the slowest batch | 300 ms; 500 with far keepers | cut off: 211 to 218; 408 to 416. Frozen, with far keepers: 405 to 407. Three runs each | |
 | `order/heads` and `subscribe` | smaller than in 0.4.0 | 2,068 lines for 1,777, and 1,293 for 1,255 | Joined nonces take 190 lines, the stream clock with format 4's support 46 more than what it replaced, and `--exec` 70 |
+
+## At 1688cc2b
+
+[The manual](../docs/performance.md) has these runs. The three rounds were minutes apart, and the host took ever more of the processors away: up to 12% when we first looked, in the third.
+
+| | target | p99.9 in each round, ms | what stops it |
+| --- | --- | --- | --- |
+| small mesh | 24,000 | 12,000: 31, 2,860, 607. 13,500: 535, 3,775, 2,731 | A batch takes 1,700 µs in all, so 24,000 need 41 cores beside the lab. The profile [is flat](cold-memory.md#what-is-left) |
+| twelve hops | 12,000 | 6,000: 37, 97, 49. 7,500: 48, 199, 123 | [No longer the first second](prepared-heap.md). A batch takes 2,700 µs in all, so 12,000 need 32 cores beside the lab |
+| tenth of the grid | 1,500 | 300: 62, 683, 70 | [Lone flights](lone-flights.md), at 55 ms of processor time a batch, and a first second whose relays prepare no heap |
+| 90% of the best past the limit | | held on two regions; one run of six on the small mesh had 77% | [A dip as relays go over to repair](own-queue.md) |
+| a relay's fault | 50 ms | | [Its own table](relay-fault-targets.md) |
+| `subscribe` | under 1,255 lines | 1,254 | `order/heads` stays at 2,068: without `lateness.rs`, three tests fail |
+
+In the next minutes the host took up to 59%, and about 20% on the whole. Then lower rates missed too: the small mesh at 10,500 had 2.0 to 10 s, twelve hops at 4,500 had 0.4 to 2.3 s, and the tenth at 200 had 0.1 to 3.5 s. Every promise held in all of them.

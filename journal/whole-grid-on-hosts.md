@@ -53,3 +53,26 @@ So others wait longer than the 300 ms of a failover and the 50 of a relay's fail
 
 **The question.** Nodes now [tell overload from their own queues](own-queue.md) and [hand over between feeds](handover.md), which two regions on one machine showed. Does the whole grid then keep up with 1,000 or 2,000 a second?
 What does it carry with quarantine on, as deployments have it, and does a real loss of power at a writer's host lose anything? Only the same 54 hosts can say.
+
+**It does not keep up, and quarantine changes nothing.** This is 1688cc2b on 54 other Zen 5 machines, for 139 core-hours. They were slower: at 100 a second bare UDP took 20 to 31 ms, against 15. So 572f9adc ran in turns with it, both without link-time optimisation.
+
+| batches a second; `within_ms` | 572f9adc: the worst median; p99.9, ms | 1688cc2b | calls to dormant feeds, before and after |
+| --- | --- | --- | --- |
+| 100; 50 | 74; 524 | 70; 221 | 21,000; 14,000 |
+| 350; 150 | 135; 557 | 127; 410 | 21,000; 11,000 |
+| | 143; 688 | 139; 360 | 24,000; 8,000 |
+| | 168; 1,140 | **4,871; 13,975,** and 23,505 deliveries short when stopped | 31,000; 17,000 |
+| 500; 150 | 2,444; 11,885, and 7,739 short | 2,969; 6,248 | 35,000; 24,000 |
+
+In the bad run at 350, by a sample of one receiver in each region, only the monitor's region was over 1.3 s late. We did not find out why. Dormant feeds now send two to four times the bytes, as they replace the usual feeds, and the bytes into receivers are the same.
+
+With link-time optimisation, one run each: 1,000 a second had a median of 3.3 s, or 3.8 with quarantine, and 1,500 with quarantine 6.4. Unlike before, every delivery came within the drain, which was 6 s, and 12 for the last.
+But 80 to 92% came by repair, on hosts up to 95% full. A region took 3 × 960 + 17 × 178 = 5,900 µs for a batch at 1,000, and 5,400 at 1,500. So 2,000 needs 11 cores a host beside the network's, and was not run.
+
+### A loss of power
+
+At 200 a second, the host of one writer, three relays and 16 receivers lost power and its unsynced writes, and came back 7 s later. The standby took over by itself. All 5,048 batches were acknowledged and delivered, and none was wrong.
+That stream and one other were 2 to 3 s late in nearly every region, which misses the 300 ms and was not traced. The host's own receivers were up to 14 s late.
+
+**The run's verdict failed, by a bug in the lab.** Each of that host's 96 subscriptions began again at batch 1, which counts as out of order. The lab had asked for that: in rebuilding its positions, it passed over the deliveries that it had folded into streaks.
+That is mended, with a test. The run was not repeated.
