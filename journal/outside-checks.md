@@ -6,6 +6,22 @@
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
 
+### 1688cc2b: the release's product code
+
+The same 16 runs, on the release build, with seeds from 61090801. The lead ran the checker's script. All ran at once on 32 cores, of which the host had just been taking 20 to 35% away. **Ten held, and six broke.** No delivery was wrong or out of order.
+
+| broke | how | the same seed, with only these six running |
+| --- | --- | --- |
+| tiny batches; a `within_ms` of 250; recycled segments | subscribers were still behind at the end | held, with 2.5 to 3.8 times the deliveries |
+| liars | one was named after 6.2 s | held |
+| the returning subscriber | 1,017 of 5,715 batches expired, with notices, from a log of 60 s | held |
+| `checker/run --commands`, seed 61090802 | subscribers "falsely heard" a source 11 times | broke in the same way |
+
+We take the first five for [the listed slowness of starved hosts](../docs/limits.md#bugs-in-repair), which the section below measured. They were not traced, and the second runs were meant to test that cause, and do not cancel the first.
+
+The sixth was the checker's error. A standby had taken over by itself, and its fresh batches were arriving. The rule knew only of takeovers that an operator had ordered.
+Where failover is automatic, it now also counts a source's own `takeover` event. Both records then hold, and doctored ones show that silence before that event is still demanded.
+
 ### 5dff2250: returning subscribers, overload and handovers
 
 A model that wrote none of it ran the 15 runs of the next section and one more, on 7 cores without link-time optimisation, with seeds from 51090401. **It found no loss or wrong answer, and 14 of the 16 held.**

@@ -26,7 +26,7 @@ Wire: TypeAlias = tuple[str, str]
 @dataclass
 class _Faults:
     writers: set[str]
-    """A standby signs nothing before it is told to take over. A fenced source may not know that it is."""
+    """A standby signs nothing before it takes over. A fenced source may not know that it is."""
     running: set[str] = field(default_factory=set)
     started: set[str] = field(default_factory=set)
     """With the paused, whose sockets still fill."""
@@ -51,6 +51,12 @@ class _Faults:
 
 def _changes(run: Run) -> list[Line]:
     changes = [*only(run.log, "takeover", "cuts")]
+    if run.mesh.commands:
+        # Failover is then automatic, so no host has an account of it.
+        for node, events in run.events.items():
+            changes += [
+                line | {"node": node} for line in only(events, "takeover") if line["event"]["source"] == node
+            ]
     changes += [line | {"at": line["since"], "what": "mending"} for line in only(run.log, "cuts")]
     changes += [line | {"at": line["since"]} for line in only(run.log, "up")]
     changes += [line | {"at": line["until"]} for line in only(run.log, "down")]

@@ -12,6 +12,7 @@ from outside.conditions import Conditions
 from outside.mesh import CORES, MONITORS, UPLINKS, Mesh
 from outside.records import Journal, Line, only, read
 from outside.run import Run
+from outside.states import falls_silent
 
 MESH = Mesh(seed=1, duration=100, rate=1, hosts=["198.51.100.1"])
 SEQS = range(1, 100)
@@ -512,6 +513,18 @@ def test_a_starved_recorder_may_note_silence_late() -> None:
     wait_through_a_cut(run, told_at=56)
     starve(run, 53.5, 56)
     assert "falls_silent" not in judge.breaches(run)
+
+
+@pytest.mark.parametrize(
+    ("automatic", "taken_at", "breaks"), [(True, 50.2, False), (True, 57, True), (False, 50.2, True)]
+)
+def test_a_standby_is_heard_once_it_has_taken_over_by_itself(
+    automatic: bool, taken_at: float, breaks: bool
+) -> None:
+    run = replace(clean(), mesh=replace(MESH, commands=automatic))
+    lose_source(run, told_at=56)
+    run.events["north-b"] = [line(taken_at, "takeover", event={"source": "north-b"})]
+    assert any(falls_silent(run)) == breaks
 
 
 def test_silence_may_take_all_of_its_time() -> None:
