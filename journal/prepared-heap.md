@@ -33,4 +33,6 @@ The last is the shortest, and leaves no hole. Before Linux 5.14 it does nothing,
 | the range is mapped | 40, 47, 59 | 45, 61, 64 | 216, 230, 231 |
 | and a heavy mesh's sources and keepers prepare theirs too | 45, 44, 45 | 47, 50, 57 | 227, 224, 223 |
 
-The second change is within the noise of the latency. It spares each source about 12,000 faults in that second, and 2 to 8% of its time in these short runs. Its cost is memory that the load would take anyway.
+The second change is within the noise of the latency. It spares each source about 12,000 faults in that second, and 2 to 8% of its time in these short runs. Its cost is that such sources and keepers, like other prepared nodes, keep the memory that a backlog took.
+
+A second reader noted two cases, which we did not try. With strict overcommit, nothing should be prepared. And if the allocator could reserve only a small arena, the range may map pages beside it, which wastes memory.

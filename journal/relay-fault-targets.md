@@ -48,3 +48,18 @@ The run with a death had a p99 of 59, 35, 35 and 34 ms by second, and the one wi
 The simulator misses too once its hosts are busy. `relay-dies-among-busy-hosts` takes 33 to 39 ms without the death on seeds 1 to 4, and 52, 46, 56 and 47 with it. That is now the expected failure.
 
 The two simple cures have both lost: [less lingering](faults-at-peak.md#what-still-misses) overloads such hosts, and [a shorter wait](quicker-detours.md#the-childs-wait) broke another bound.
+
+## On idle machines, at 4bcfa0b1
+
+Twelve hops at 840 a second on 32 idle Zen 3 cores, with three new seeds. That mesh keeps up with 1,800 there, and holds 50 ms at none of 600, 1,200 and 1,800. Every promise held.
+
+| | the slowest batch, ms | the first second's p99 | the worst later second's |
+| --- | --- | --- | --- |
+| no fault | **58 to 66** | 55 to 61 | 33 to 35 |
+| a relay is killed, frozen, cut off or slowed, or drops or delays: 21 runs | **54 to 74** | 50 to 65 | 36 to 47 |
+| a new key or topology: 6 runs | **57 to 72** | 54 to 68 | 34 to 37 |
+| a liar is planned around | 48, **65, 67** | 43 to 48 | 43 to 52 |
+| all restart in turn | **137, 475, 749** | 50 to 71 | not traced |
+
+So one fault costs about 10 ms, and the start of the load is what misses. No relay [prepares its heap](prepared-heap.md) at this rate, which we suspect and did not test. Receivers' links carried 1.68 to 1.84 bytes a byte.
+At 3,600 a second on Zen 5 cores, while the host took up to 59% of them away, the slowest batch took 135 ms with no fault, and 0.2 to 5.8 s with one.
