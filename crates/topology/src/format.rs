@@ -32,11 +32,13 @@ pub enum Format {
     Four = 4,
     /// Every node knows what release 0.5.0 says to its peers, and the topology's keys of that release.
     Five = 5,
+    /// Every node knows what release 0.6.0 says to its peers, and the topology's keys of that release.
+    Six = 6,
 }
 
 impl Format {
     /// What a new deployment gets.
-    pub const NEWEST: Self = Self::Five;
+    pub const NEWEST: Self = Self::Six;
     /// The oldest that nodes run. Earlier ones are still read, for the proofs and headers that name them.
     pub const OLDEST_LIVE: Self = Self::Four;
 }
@@ -144,7 +146,7 @@ struct OwnedStart(#[serde(deserialize_with = "Topology::deserialize")] Topology)
 #[serde(bound = "T: Default + Deserialize<'de>")]
 struct Last<T>(#[serde(deserialize_with = "or_default_at_end")] T);
 
-/// What follows the number of format 5.
+/// What follows the number of format 5 or a later one.
 #[derive(Serialize, Deserialize)]
 struct Ending<'a> {
     additions: Cow<'a, Additions>,
@@ -214,7 +216,8 @@ impl TryFrom<u8> for Format {
             3 => Ok(Self::Three),
             4 => Ok(Self::Four),
             5 => Ok(Self::Five),
-            _ => Err(format!("format is {number}, and this release knows 1 to 5")),
+            6 => Ok(Self::Six),
+            _ => Err(format!("format is {number}, and this release knows 1 to 6")),
         }
     }
 }
@@ -239,7 +242,7 @@ mod tests {
         });
         let bytes = postcard::to_stdvec(&one).unwrap();
         let ending_in = |end: &[u8]| read(&[&bytes, end].concat());
-        assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[6])], [Some(one), Some(four), None]);
+        assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[7])], [Some(one), Some(four), None]);
     }
 
     #[test]

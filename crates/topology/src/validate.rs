@@ -70,7 +70,7 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
     require!(
         topology.format >= Format::OLDEST_LIVE,
         Place::Key("format"),
-        "format must be 4 or 5, as no node runs an earlier one"
+        "format must be 4, 5 or 6, as no node runs an earlier one"
     );
     require!(
         topology.format >= Format::Five || topology.extensions == Extensions::default(),

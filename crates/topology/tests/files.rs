@@ -64,7 +64,7 @@ fn a_burst_is_signed_under_format_3_and_refused_under_earlier_ones() {
     assert_eq!(bursts, [vec![1; at], vec![8]].concat());
 
     bursty.draft.format = Some(Format::Two);
-    assert!(refusal(&bursty, None).contains("must be 4 or 5"));
+    assert!(refusal(&bursty, None).contains("must be 4, 5 or 6"));
     bursty.draft.links[at].burst = Some(0.0);
     assert!(refusal(&bursty, None).contains("must be from 1 to 255"));
 }

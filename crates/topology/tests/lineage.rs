@@ -36,7 +36,7 @@ fn a_key_stays_revoked_whatever_later_files_say() {
     assert!(third.is_revoked(key("r1")) && third.says_the_same_as(&second));
     assert!(refusal(&sample(), &third).contains("its key is revoked"));
     edited.draft.format = Some(Format::Three);
-    assert!(refusal(&edited, &third).contains("must be 4 or 5"));
+    assert!(refusal(&edited, &third).contains("must be 4, 5 or 6"));
 
     let stale = sample().after(&sample().after(&first));
     assert!(stale.descends_from(&second).unwrap_err().contains("no longer be revoked"));
