@@ -173,6 +173,9 @@ pub enum Answer {
     Ties(crate::Ties),
     /// To a subscription: a clock has stood still, or may have. Ages that were given before are no longer of use.
     ClockLost,
+    /// To a subscription: operators have expired all batches below this number, so whoever holds any back must not hand
+    /// them on. It comes again with the `notice` for their gap, once the log has signed one. Each replaces the last.
+    Cancelled { before: Seq, notice: Option<Bytes> },
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

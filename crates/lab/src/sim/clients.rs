@@ -319,7 +319,9 @@ impl Clients {
             (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) => {
                 return self.delivered(stage, (node, stream, reader), ticket, delivery);
             }
-            (_, Answer::Ties(_) | Answer::ClockLost | Answer::History(_)) => return,
+            (_, Answer::Ties(_) | Answer::ClockLost | Answer::Cancelled { .. } | Answer::History(_)) => {
+                return;
+            }
             _ => {}
         }
         self.open.remove(&(node, ticket));

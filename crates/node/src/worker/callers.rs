@@ -31,7 +31,12 @@ impl Callers {
         let Entry::Occupied(mut caller) = self.waiting.entry(ticket) else { return };
         let (
             Callback::Subscriber(callback),
-            Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::Ties(_) | Answer::ClockLost,
+            Answer::Delivery(_)
+            | Answer::History(_)
+            | Answer::Lease(_)
+            | Answer::Ties(_)
+            | Answer::ClockLost
+            | Answer::Cancelled { .. },
         ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);

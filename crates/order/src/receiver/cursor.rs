@@ -10,7 +10,9 @@ use rankcast_wire::{
     conflict, earliest, encode,
 };
 
-use super::{clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace};
+use super::{
+    cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace,
+};
 use crate::{
     fetch::{ASK_LIFE, Fetcher, Owner},
     store::Store,
@@ -48,6 +50,8 @@ pub(super) struct Cursor {
     pub timely: bool,
     /// It takes no batch below this number, even one that is held or on its way. That is 0 unless it is timely.
     pub floor: Seq,
+    /// What its client was last told of operators' orders to expire batches.
+    cancelled: Cancelled,
     /// Whether it began at `oldest` or at a bare number, and has yet to be live.
     pub replays: bool,
     /// How old the last batch was when it came to it, if a tie could tell.
@@ -98,6 +102,7 @@ impl Cursor {
             timely: false,
             replays: false,
             floor: 0,
+            cancelled: Cancelled::default(),
             age: None,
             expired: 0,
             credit,
@@ -161,6 +166,7 @@ impl Cursor {
         }
         let mut gaps = Vec::new();
         self.held_until = None;
+        let floor = self.floor.max(self.cancelled.before());
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
         while self.credit > 0 && self.held_until.is_none() && !self.forked {
             if std::mem::take(&mut self.unvouched) {
@@ -169,7 +175,7 @@ impl Cursor {
                 self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
             } else if let Some(batch) = store
                 .get(self.position)
-                .filter(|_| self.position >= self.floor)
+                .filter(|_| self.position >= floor)
                 .and_then(|it| it.batch(self.position))
             {
                 self.compare(batch.follows());
@@ -187,7 +193,7 @@ impl Cursor {
             } else if let Some((end, cause, head)) = horizon.gap(self.position, self.timely) {
                 self.tell_passed(out);
                 // What is on its way is worth waiting for, even though it has expired.
-                let from = self.floor.clamp(self.position, end);
+                let from = floor.clamp(self.position, end);
                 let awaited = fetcher.first_wanted(from..end).filter(|_| cause == GapCause::Expired);
                 let seqs =
                     self.position..store.first_from(from).into_iter().chain(awaited).fold(end, Seq::min);
@@ -215,6 +221,14 @@ impl Cursor {
         self.pace.note(self.credit == 0, out.now);
         self.report(horizon.next, silent, out);
         gaps
+    }
+
+    /// Takes no batch that is cancelled, and has its client hand none on.
+    pub fn cancel(&mut self, cancelled: &Cancelled, out: &mut Outbox) {
+        if self.cancelled != *cancelled {
+            self.cancelled = cancelled.clone();
+            out.reply(Reply { ticket: self.ticket, answer: cancelled.answer() });
+        }
     }
 
     /// A clock has stood still, or may have, so lateness that was counted on it is too low.

@@ -66,6 +66,11 @@ impl Horizon {
         self.expiry.as_ref().map_or(1, |head| head.extent.oldest)
     }
 
+    /// The head that shows [`Self::oldest`].
+    pub fn expiry(&self) -> Option<&Verified<Head>> {
+        self.expiry.as_ref()
+    }
+
     /// The first number that has not expired, for a subscription that is `timely` or not.
     pub fn first(&self, timely: bool) -> Seq {
         if timely { self.due.as_ref().map_or(1, |head| head.due()) } else { self.oldest() }

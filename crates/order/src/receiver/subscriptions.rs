@@ -13,6 +13,7 @@ use rankcast_wire::{
 };
 
 use super::{
+    cancelled::Cancelled,
     clock::Clock,
     cursor::Cursor,
     doubt::Doubt,
@@ -86,6 +87,7 @@ pub(super) struct Subscriptions {
     pub opener: Opener,
     seen: Seen,
     losses: Losses,
+    cancelled: Cancelled,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
     overflows: bool,
     /// Whether a generation of several batches has ever come. See [`crate::grain`].
@@ -311,7 +313,9 @@ impl Subscriptions {
         out: &mut Outbox,
     ) {
         self.opener.begin_round();
+        self.cancelled.update(routes.mesh.expire_before(routes.stream), horizon);
         for cursor in &mut self.cursors {
+            cursor.cancel(&self.cancelled, out);
             if cursor.timely {
                 // On a slow way, it would get nothing at all if it did not wait for what it had asked for in time.
                 let on_its_way = routes.batches_in(2 * (ASK_LIFE + routes.distance()));

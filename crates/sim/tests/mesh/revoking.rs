@@ -23,6 +23,8 @@ struct Grid {
     gaps: Vec<Range<u64>>,
     /// The keys that signed what it got.
     keys: BTreeSet<PublicKey>,
+    /// Each order to expire that the subscriber was told of, and whether a notice came with it.
+    cancelled: Vec<(u64, bool)>,
 }
 
 impl Grid {
@@ -44,6 +46,7 @@ impl Grid {
             got: Vec::new(),
             gaps: Vec::new(),
             keys: BTreeSet::new(),
+            cancelled: Vec::new(),
         };
         grid.world.kill(grid.id("x"));
         grid.wait(2000);
@@ -147,6 +150,7 @@ impl Grid {
                     self.keys.insert(batch.header().signed_by());
                 }
                 Answer::Delivery(Delivery::Gap { seqs, .. }) => self.gaps.push(seqs),
+                Answer::Cancelled { before, notice } => self.cancelled.push((before, notice.is_some())),
                 Answer::Outcome(Outcome::Committed(Some(seq))) => self.committed = seq,
                 Answer::Failed(reason) => panic!("{reason}"),
                 _ => {}
@@ -317,6 +321,39 @@ fn a_thiefs_batches_that_operators_expire_reach_no_later_reader() {
     grid.publish("s");
     grid.read();
     assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
+}
+
+#[test]
+fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_store() {
+    let mut grid = Grid::new(Format::Five);
+    grid.restart(&["x"]);
+    let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
+    grid.world.request(grid.id("x"), STREAM, subscribe);
+    // These share generations, so the order cuts through one.
+    (1..=10).for_each(|request| grid.offer("s", request));
+    grid.wait(1000);
+    grid.sample.draft.streams[0].expire_before = Some(8);
+    grid.apply();
+    assert_eq!(grid.cancelled, [(8, false), (8, true)]);
+    // An order that has been carried out stands, even if a later version leaves it out.
+    grid.sample.draft.streams[0].expire_before = None;
+    grid.apply();
+    grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 100 });
+    grid.wait(1000);
+    assert_eq!((grid.lost(), grid.got), (vec![2, 3, 4, 5, 6, 7], vec![1, 8, 9, 10]));
+}
+
+#[test]
+fn an_order_to_expire_that_the_log_refuses_costs_no_batch_once_it_is_withdrawn() {
+    let mut grid = Grid::new(Format::Five);
+    grid.publish("s");
+    grid.sample.draft.streams[0].expire_before = Some(1000);
+    grid.apply();
+    grid.subscribe();
+    grid.sample.draft.streams[0].expire_before = None;
+    grid.apply();
+    grid.publish("s");
+    assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));
 }
 
 #[test]
