@@ -1,5 +1,7 @@
 """Waiting until receivers have a batch."""
 
+import pickle
+
 import pytest
 from conftest import Mesh
 
@@ -64,3 +66,22 @@ def test_an_addressed_batch_is_passed_over_elsewhere_and_all_means_its_addressee
         with Subscriber([mesh / "receiver-2"], [Oldest("north")], passed=passed) as subscriber:
             first = next(event for event in subscriber if isinstance(event, Batch | Gap | Passed))
             assert (type(first), first.position.next) == (kind, 2 if passed else 3)
+
+
+def test_a_batch_that_the_consumer_finds_too_old_is_not_taken(mesh: Mesh) -> None:
+    with (
+        Publisher("dispatch", [mesh / "source-1"]) as publisher,
+        Subscriber([mesh / "receiver-1"], [Oldest("north")], consumer="c") as subscriber,
+    ):
+        refused, taken = publisher.send(b"refused"), publisher.send(b"taken anyway")
+        batches = (event for event in subscriber if isinstance(event, Batch))
+        first, second = next(batches), next(batches)
+        assert not first.is_fresh(max_age=0)
+        assert not second.is_fresh(max_age=0)
+        second.set_taken(True)
+        subscriber.ack(second.position)
+        with pytest.raises(Unconfirmed, match="not acted on at receiver-1") as failure:
+            refused.wait("receiver-1", taken_by="c", timeout=50)
+        assert failure.value.left_out == failure.value.lacking == ["receiver-1"]
+        taken.wait("receiver-1", taken_by="c", timeout=50)
+        assert pickle.loads(pickle.dumps(first)) == first

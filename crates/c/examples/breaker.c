@@ -28,8 +28,12 @@ int main(int argc, char **argv) {
     check(rankcast_publish(center, "open 7", 6, NULL, 10000, &seq));
 
     RankcastEvent event;
-    do check(rankcast_next(substation, 10000, &event));
-    while (event.kind != RANKCAST_KIND_BATCH || event.stale || event.age_us > 10000000);
+    for (bool fresh = false; !fresh;) {
+        check(rankcast_next(substation, 10000, &event));
+        if (event.kind != RANKCAST_KIND_BATCH) continue;
+        fresh = !event.stale && event.age_us <= 10000000;
+        check(rankcast_set_taken(substation, event.seq, fresh));
+    }
     printf("%s orders: %.*s\n", event.publisher, (int)event.size, (const char *)event.data);
     check(rankcast_reply(substation, event.seq, "opened", 6));
     check(rankcast_ack(substation));

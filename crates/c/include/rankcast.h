@@ -23,6 +23,8 @@ typedef enum {
   RANKCAST_STATUS_NOT_SENT,
   // The batch may yet be committed.
   RANKCAST_STATUS_UNKNOWN,
+  // The consumer did not act on the batch at some receiver, as when it was stale.
+  RANKCAST_STATUS_LEFT_OUT,
 } RankcastStatus;
 
 // What happened in a stream.
@@ -97,7 +99,7 @@ RankcastStatus rankcast_publish(RankcastPublisher *publisher,
                                 uint64_t *seq);
 
 // Waits until the receivers and groups in `who`, or with NULL all of its addressees, have a batch. Unless `taken_by` is
-// NULL, that consumer must have acknowledged it there.
+// NULL, that consumer must have taken and acknowledged it there.
 RankcastStatus rankcast_wait(const RankcastPublisher *publisher,
                              uint64_t seq,
                              const char *who,
@@ -114,6 +116,18 @@ RankcastStatus rankcast_replies(const RankcastPublisher *publisher,
                                              const void *data,
                                              size_t size),
                                 void *context);
+
+// Like `rankcast_replies`, but unless `consumer` is NULL, only its reply counts, once it has acknowledged the batch.
+RankcastStatus rankcast_replies_of(const RankcastPublisher *publisher,
+                                   uint64_t seq,
+                                   const char *who,
+                                   const char *consumer,
+                                   uint32_t timeout_ms,
+                                   void (*each)(void *context,
+                                                const char *receiver,
+                                                const void *data,
+                                                size_t size),
+                                   void *context);
 
 // Frees a publisher.
 void rankcast_publisher_close(RankcastPublisher *publisher);
@@ -140,6 +154,12 @@ RankcastStatus rankcast_reply(const RankcastSubscriber *subscriber,
                               uint64_t seq,
                               const void *data,
                               size_t size);
+
+// For a consumer: says whether it acts on a batch, or leaves it out. Its publisher hears what was last said before the
+// acknowledgement. If nothing was, a batch is taken unless it is stale.
+RankcastStatus rankcast_set_taken(const RankcastSubscriber *subscriber,
+                                  uint64_t seq,
+                                  bool taken);
 
 // For a consumer: acknowledges every event so far, and waits for nothing.
 RankcastStatus rankcast_ack(const RankcastSubscriber *subscriber);

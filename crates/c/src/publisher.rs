@@ -72,7 +72,7 @@ pub unsafe extern "C" fn rankcast_publish(
 }
 
 /// Waits until the receivers and groups in `who`, or with NULL all of its addressees, have a batch. Unless `taken_by` is
-/// NULL, that consumer must have acknowledged it there.
+/// NULL, that consumer must have taken and acknowledged it there.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rankcast_wait(
     publisher: Option<&RankcastPublisher>,
@@ -102,11 +102,30 @@ pub unsafe extern "C" fn rankcast_replies(
     >,
     context: *mut c_void,
 ) -> RankcastStatus {
+    // SAFETY: the header's contract.
+    unsafe { rankcast_replies_of(publisher, seq, who, std::ptr::null(), timeout_ms, each, context) }
+}
+
+/// Like `rankcast_replies`, but unless `consumer` is NULL, only its reply counts, once it has acknowledged the batch.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_replies_of(
+    publisher: Option<&RankcastPublisher>,
+    seq: u64,
+    who: *const c_char,
+    consumer: *const c_char,
+    timeout_ms: u32,
+    each: Option<
+        extern "C" fn(context: *mut c_void, receiver: *const c_char, data: *const c_void, size: usize),
+    >,
+    context: *mut c_void,
+) -> RankcastStatus {
     attempt(|| {
         let (RankcastPublisher { publisher, runtime }, each) =
             (given("publisher", publisher)?, given("each", each)?);
         // SAFETY: the header's contract.
-        let (wait, mut replies) = (wait(unsafe { text(who) }?, timeout_ms), Vec::new());
+        let (who, consumer) = unsafe { (text(who)?, text(consumer)?) };
+        let (wait, mut replies) =
+            (consumer.into_iter().fold(wait(who, timeout_ms), Wait::taken_by), Vec::new());
         let ended =
             runtime.block_on(publisher.confirmer().each_reply(seq, &wait, |reply| replies.push(reply)));
         for reply in replies {

@@ -21,6 +21,8 @@ pub enum RankcastStatus {
     NotSent,
     /// The batch may yet be committed.
     Unknown,
+    /// The consumer did not act on the batch at some receiver, as when it was stale.
+    LeftOut,
 }
 
 pub struct Failure(pub RankcastStatus, pub String);
@@ -66,6 +68,7 @@ impl From<Unconfirmed> for Failure {
     fn from(error: Unconfirmed) -> Self {
         match error {
             Unconfirmed::Failed(error) => error.into(),
+            Unconfirmed::LeftOut { .. } => Self(RankcastStatus::LeftOut, error.to_string()),
             late => Self(RankcastStatus::Timeout, late.to_string()),
         }
     }

@@ -161,6 +161,22 @@ pub unsafe extern "C" fn rankcast_reply(
     })
 }
 
+/// For a consumer: says whether it acts on a batch, or leaves it out. Its publisher hears what was last said before the
+/// acknowledgement. If nothing was, a batch is taken unless it is stale.
+#[unsafe(no_mangle)]
+pub extern "C" fn rankcast_set_taken(
+    subscriber: Option<&RankcastSubscriber>,
+    seq: u64,
+    taken: bool,
+) -> RankcastStatus {
+    attempt(|| {
+        let RankcastSubscriber { subscriber, stream, .. } = given("subscriber", subscriber)?;
+        let consumer = subscriber.consumer().ok_or_else(|| refused("only a consumer takes batches"))?;
+        consumer.set_taken(stream, seq, taken);
+        Ok(())
+    })
+}
+
 /// For a consumer: acknowledges every event so far, and waits for nothing.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_ack(subscriber: Option<&RankcastSubscriber>) -> RankcastStatus {

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    Error, Position,
+    Error, Mark, Position,
     proto::{self, event, gap},
 };
 
@@ -62,6 +62,8 @@ pub struct Batch {
     pub stale: bool,
     /// The source's signed header, or nothing unless headers were asked for.
     pub header: Bytes,
+    /// What [`set_taken`](Self::set_taken) works through.
+    pub mark: Mark,
 }
 
 /// Why numbers are skipped.
@@ -120,9 +122,18 @@ impl Event {
 
 impl Batch {
     /// Whether it is not stale, and is known to be no older than `max_age`. A publisher need not set
-    /// `valid_for`, so whoever acts on batches needs a limit of its own.
+    /// `valid_for`, so whoever acts on batches needs a limit of its own. The answer also goes to
+    /// [`set_taken`](Self::set_taken), so that a batch which is too old for a consumer is not confirmed as taken.
     pub fn is_fresh(&self, max_age: Duration) -> bool {
-        !self.stale && self.age.is_some_and(|age| age <= max_age)
+        let is_fresh = !self.stale && self.age.is_some_and(|age| age <= max_age);
+        self.set_taken(is_fresh);
+        is_fresh
+    }
+
+    /// For a consumer: says whether it acts on the batch, or leaves it out. Its publisher hears what was last said
+    /// before the acknowledgement. If nothing was, a batch is taken unless it is stale.
+    pub fn set_taken(&self, is_taken: bool) {
+        self.mark.set_taken(self.seq, is_taken);
     }
 
     fn read(batch: proto::Batch, clock: Duration) -> Self {
@@ -132,7 +143,7 @@ impl Batch {
             Duration::from_micros(age.at_most_us) + clock.saturating_sub(Duration::from_micros(age.as_of_us))
         });
         let stale = stale || valid_for.is_some_and(|limit| age.is_none_or(|age| age > limit));
-        Self { seq, payload, publisher, request, valid_for, age, stale, header }
+        Self { seq, payload, publisher, request, valid_for, age, stale, header, mark: Mark::default() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Subscriptions that advance only as fast as their reader.
 
 use std::{
+    collections::VecDeque,
     future::poll_fn,
     pin::Pin,
     sync::Arc,
@@ -107,6 +108,8 @@ pub struct Feed {
     look_again: Option<Time>,
     missing: Vec<Arc<str>>,
     history: u64,
+    /// For each batch and gap that is lent: its stream, and the position after it.
+    lent: VecDeque<(usize, Seq)>,
 }
 
 struct Stream {
@@ -119,6 +122,8 @@ struct Stream {
     read: u32,
     /// Batches read since the reader last waited.
     run: u32,
+    /// The first number that the last reader has not had, or 0 before the beginning.
+    reached: Seq,
 }
 
 impl Feed {
@@ -153,6 +158,7 @@ impl Feed {
             look_again: None,
             missing: Vec::new(),
             history: 0,
+            lent: VecDeque::new(),
         };
         for (name, start) in starts {
             if feed.streams.iter().any(|stream| stream.name.to_lowercase() == name.to_lowercase()) {
@@ -174,6 +180,7 @@ impl Feed {
                 left: false,
                 read: 0,
                 run: 0,
+                reached: 0,
             });
             match id {
                 Some(id) => feed.subscribe(feed.streams.len() - 1, id)?,
@@ -205,6 +212,7 @@ impl Feed {
         let subscription =
             self.node.subscribe(id, from, CREDIT, self.timely, on_answer).map_err(|_| Error::Interrupted)?;
         stream.subscription = Some((id, subscription));
+        stream.reach(stream.reached);
         Ok(())
     }
 
@@ -309,6 +317,14 @@ impl Feed {
     /// The last reader has by now read so many more batches and gaps.
     pub fn confirm(&mut self, read: usize) {
         self.queue.confirm(read, now());
+        for (stream, next) in self.lent.drain(..read.min(self.lent.len())) {
+            self.streams[stream].reach(next);
+        }
+    }
+
+    /// Each stream that has begun, and the first number that the last reader has not had of it.
+    pub fn reached(&self) -> impl Iterator<Item = (&str, Seq)> {
+        self.streams.iter().filter(|stream| stream.reached > 0).map(|stream| (&*stream.name, stream.reached))
     }
 
     /// Each stream, in the order of the starts, and until when on [`now`]'s clock its source counts as heard.
@@ -352,6 +368,20 @@ impl Feed {
             }
         };
         (self.arrivals, self.history) = ([self.arrivals[1], arrived], history);
+        let after = match &delivery {
+            Delivery::Begin(next) => {
+                self.streams[stream].reach(*next);
+                None
+            }
+            Delivery::Batch { batch, .. } => Some(batch.seq() + 1),
+            Delivery::Gap { seqs, .. } => Some(seqs.end),
+            Delivery::State(_) => None,
+        };
+        match after {
+            Some(next) if take == Take::Lend => self.lent.push_back((stream, next)),
+            Some(next) => self.streams[stream].reach(next),
+            None => {}
+        }
         let stream = &mut self.streams[stream];
         if let Delivery::Batch { .. } = delivery {
             (stream.read, stream.run) = (stream.read + 1, stream.run.saturating_add(1));
@@ -361,6 +391,13 @@ impl Feed {
             }
         }
         Poll::Ready(Ok(Event { stream: Arc::clone(&stream.name), delivery }))
+    }
+}
+
+impl Stream {
+    fn reach(&mut self, next: Seq) {
+        self.reached = next;
+        self.subscription.iter().for_each(|(_, subscription)| subscription.has_read(next));
     }
 }
 

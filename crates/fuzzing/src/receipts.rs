@@ -53,12 +53,14 @@ fn waiting(out: &mut Outbox) -> (Tally, Bytes) {
         seq: 9,
         who: MESH.receivers(STREAM).collect(),
         is_for_all: true,
+        beside_all: [].into(),
+        sent_to: Some(Default::default()),
         taken_by: None,
         replies: true,
         timeout: Duration::from_secs(1),
     };
     tally.request(Request::Wait { ticket: 0, wait }, out);
-    tally.pump(|_, _| Some(Default::default()), out);
+    tally.pump(|_| true, |_, _| None, out);
     let Some(Action::Message { bytes, .. }) = out.actions.pop() else { panic!("the writer sent no query") };
     (tally, bytes)
 }
@@ -109,11 +111,11 @@ fn lacking_after(data: &[u8]) -> Option<String> {
     forwarder.message(link("s"), &query, out);
     forwarder.message(link("x"), &message, out);
     responder.message(link("x"), &message, out);
-    responder.pump(|| Sight { log: LOG, round_trip: Duration::ZERO }, out);
+    responder.pump(|| Sight { log: LOG, round_trip: Duration::ZERO, handed: Vec::new() }, out);
     tally.message(link("s"), &message, out);
     out.now = Time(2_000_000);
     forwarder.pump(out);
-    tally.pump(|_, _| Some(Default::default()), out);
+    tally.pump(|_| true, |_, _| None, out);
     let Some(Action::Reply(Reply { answer: Answer::Waited(Ok(waited)), .. })) = out.actions.pop() else {
         panic!("the wait did not run to its end");
     };

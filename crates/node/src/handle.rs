@@ -4,13 +4,13 @@ use std::{
     net::{SocketAddr, TcpListener},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::SeqCst},
+        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
     },
 };
 
 use rankcast_topology::{LinkId, Mesh, NodeId, StreamId};
 use rankcast_wire::{
-    Counters, Lane, LinkHealth, Time,
+    Counters, Lane, LinkHealth, Seq, Time,
     api::{Answer, Request, Start, Ticket},
 };
 
@@ -123,8 +123,11 @@ impl Handle {
     ) -> Result<Subscription, Unavailable> {
         let (lane, ticket) = (Lane::Stream(stream), self.shared.ticket());
         let callback = Callback::Subscriber(Box::new(on_answer));
+        let (unsent, read) = Default::default();
+        let subscription = Subscription { shared: self.shared.clone(), lane, ticket, unsent, read };
+        subscription.post_read(Some(0));
         self.call(lane, ticket, Request::Subscribe { ticket, from, credit, timely }, callback)?;
-        Ok(Subscription { shared: self.shared.clone(), lane, ticket, unsent: Arc::default() })
+        Ok(subscription)
     }
 
     /// The node's named consumers.
@@ -202,9 +205,23 @@ pub struct Subscription {
     ticket: Ticket,
     /// Credit gathers here until the lane takes it, so at most one mail is on its way.
     unsent: Arc<AtomicU32>,
+    /// The reader's progress gathers here in the same way.
+    read: Arc<AtomicU64>,
 }
 
 impl Subscription {
+    /// Says that the application has had all below `next`. The receiver's receipts wait for this.
+    pub fn has_read(&self, next: Seq) {
+        if self.read.swap(next, SeqCst) == 0 {
+            self.shared.mailbox(self.lane).post(Mail::Read(self.lane, self.ticket, self.read.clone()));
+        }
+    }
+
+    fn post_read(&self, next: Option<Seq>) {
+        let read = rankcast_protocol::Input::Request(Request::Read { ticket: self.ticket, next });
+        self.shared.mailbox(self.lane).post(Mail::Input(self.lane, read));
+    }
+
     /// Allows it more batches.
     pub fn credit(&self, batches: u32) {
         if batches > 0 && self.unsent.update(SeqCst, SeqCst, |unsent| unsent.saturating_add(batches)) == 0 {
@@ -216,5 +233,6 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.shared.mailbox(self.lane).post(Mail::Unsubscribe(self.lane, self.ticket));
+        self.post_read(None);
     }
 }

@@ -13,7 +13,7 @@ pub(crate) struct Confirmer(pub Owned<rankcast_client::Confirmer>);
 
 #[pymethods]
 impl Confirmer {
-    /// Gives the receivers that lack the batch at the end, or owe a reply, and the others' replies.
+    /// Gives the receivers that lack the batch at the end, or owe a reply, the others' replies, and who left it out.
     fn wait(
         &self,
         seq: Option<u64>,
@@ -31,7 +31,12 @@ impl Confirmer {
             } else {
                 confirmer.wait(seq, &wait).await.map(|()| Vec::new())
             };
+            let mut left_out = Vec::new();
             let (lacking, replies) = match waited {
+                Err(Unconfirmed::LeftOut { receivers, lacking, .. }) => {
+                    left_out.clone_from(&receivers);
+                    ([receivers, lacking].concat(), Vec::new())
+                }
                 Ok(replies) => (Vec::new(), replies),
                 Err(Unconfirmed::Lacking { receivers, .. }) => (receivers, Vec::new()),
                 Err(Unconfirmed::Unanswered { receivers, replies, .. }) => (receivers, replies),
@@ -40,6 +45,7 @@ impl Confirmer {
             Ok((
                 lacking,
                 Vec::from_iter(replies.into_iter().map(|it| (it.receiver, it.consumer, it.payload.to_vec()))),
+                left_out,
             ))
         })
     }

@@ -24,7 +24,7 @@ mod _native {
         history::Audit,
         process::take_warnings,
         publisher::{Outcomes, Publisher},
-        subscriber::Subscriber,
+        subscriber::{Mark, Subscriber},
         values::{Endpoint, format_position, parse_position, set_classes},
     };
 

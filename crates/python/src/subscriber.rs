@@ -77,11 +77,12 @@ impl Subscriber {
 
     /// The next event, or `None` once it is closed.
     fn next(&self) -> PyResult<Wait> {
-        Wait::new(self.0.run(async |subscriber| {
+        let process = lock(&self.1).as_ref().map(|_| std::process::id());
+        Wait::new(self.0.run(async move |subscriber| {
             let mut subscriber = subscriber.lock().await;
             let event = subscriber.next().await?;
             let after = subscriber.positions().find(|position| position.stream == event.stream).cloned();
-            Ok(Event { event, after: after.unwrap_or_default() })
+            Ok(Event { process, event, after: after.unwrap_or_default() })
         }))
     }
 
@@ -90,7 +91,23 @@ impl Subscriber {
     }
 }
 
+/// Ties a batch to the consumer that was given it.
+#[pyclass(frozen)]
+pub(crate) struct Mark(rankcast_client::Mark, u32);
+
+#[pymethods]
+impl Mark {
+    fn set_taken(&self, seq: u64, taken: bool) {
+        // In a forked child, its lock may be held for good.
+        if self.1 == std::process::id() {
+            self.0.set_taken(seq, taken);
+        }
+    }
+}
+
 struct Event {
+    /// For a consumer: the process that it was made in.
+    process: Option<u32>,
     event: rankcast_client::Event,
     /// Where to resume after a batch or a gap.
     after: Position,
@@ -122,6 +139,7 @@ impl<'py> IntoPyObject<'py> for Event {
                 age: batch.age.map(|time| time.as_secs_f64()),
                 stale: batch.stale,
                 header: PyBytes::new(py, &batch.header),
+                _mark: self.process.map(|process| Mark(batch.mark, process)),
             }),
             Kind::Gap { seqs, cause, notice } => record!(py, "Gap" {
                            stream: stream,

@@ -1,7 +1,16 @@
 //! Ctrl-C and SIGTERM, for a command that has things to settle before it ends.
 
-use std::{io, process, thread, time::Duration};
+use std::{
+    fs, io, process,
+    sync::{Arc, atomic::AtomicBool},
+    thread,
+    time::Duration,
+};
 
+use signal_hook::{
+    consts::{SIGHUP, SIGQUIT, SIGTERM},
+    iterator::Signals,
+};
 use tokio::sync::oneshot;
 
 /// Enough for a window of batches to commit or a pipe to be read, and well short of a service manager's patience.
@@ -26,4 +35,18 @@ pub fn signal<W: FnOnce() -> String + Send + 'static>(
         process::exit(1);
     });
     Ok(async { _ = told.await })
+}
+
+/// Makes SIGHUP and SIGQUIT set `stopped`, and then act as SIGTERM. One that is ignored, as under `nohup`, stays so.
+pub fn also_at_hangup_or_quit(stopped: &Arc<AtomicBool>) -> io::Result<()> {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = |line: &str| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok();
+    let ignored = status.lines().find_map(mask).unwrap_or(u64::MAX);
+    let kinds = Vec::from_iter([SIGHUP, SIGQUIT].into_iter().filter(|kind| ignored & 1 << (kind - 1) == 0));
+    for &kind in &kinds {
+        signal_hook::flag::register(kind, stopped.clone())?;
+    }
+    let mut signals = Signals::new(kinds)?;
+    thread::spawn(move || signals.forever().next().map(|_| signal_hook::low_level::raise(SIGTERM)));
+    Ok(())
 }

@@ -18,7 +18,7 @@ mod tally;
 pub use forwarder::Forwarder;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Outbox, Time, api::Request};
-pub use responder::{Arrival, Responder, Sight};
+pub use responder::{Arrival, Handed, Responder, Sight};
 pub use tally::{Log, Tally};
 
 /// A node's part in one stream's receipts.
@@ -29,6 +29,11 @@ pub trait Part {
     /// Takes a client's request, or hands back one that is not for it.
     fn request(&mut self, request: Request, _: &mut Outbox) -> Option<Request> {
         Some(request)
+    }
+
+    /// A new record of the batches that a receiver has had, if one is due. The next start is to be given the last.
+    fn take_record(&mut self, _: Time) -> Option<bytes::Bytes> {
+        None
     }
 
     /// A link came up or went down.

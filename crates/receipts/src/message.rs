@@ -84,7 +84,7 @@ pub struct Reminder {
 /// What a receiver tells the writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
-    /// Its own receipt, and its consumers' under their names.
+    /// Its own receipt, and its consumers' under their names and their [`left_out`] names. A name may come often.
     pub receipts: Vec<(Option<String>, Receipt)>,
     /// Each counts only with a receipt for its batch.
     pub replies: Vec<Reply>,
@@ -92,6 +92,14 @@ pub struct Contents {
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "or_default_at_end")]
     pub sealed: Option<SealedReplies>,
 }
+
+/// The name for the batches that a consumer has left out. No consumer can have it, so a writer of release 0.5.0 passes
+/// those receipts over.
+pub fn left_out(consumer: &str) -> String {
+    format!("{LEFT_OUT}{consumer}")
+}
+
+pub(crate) const LEFT_OUT: char = '!';
 
 /// Replies that only their receiver and the writer can read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,15 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::poll_fn,
+    sync::Arc,
     task::Context,
 };
 
 use rankcast_client::proto::{self, event, start};
-use rankcast_embed::{Delivery, Feed, Start};
+use rankcast_embed::{Delivery, Event, Feed, Start};
 use rankcast_files::Piece;
 use rankcast_node::{
     Handle,
-    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent},
+    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent, SentEvent},
 };
 use rankcast_topology::Role;
 use rankcast_wire::{
@@ -24,7 +25,7 @@ use tonic::{Code, Status};
 use crate::{
     access::Identity,
     lanes::{ask, failure},
-    subscribe,
+    readings, subscribe,
 };
 
 const _: () = assert!(rankcast_client::MAX_REPLY_BYTES == MAX_REPLY_BYTES);
@@ -38,6 +39,8 @@ pub struct Consuming {
     acknowledged: BTreeSet<String>,
     /// The streams that the client now reads elsewhere. Some of their events may still go out.
     left: BTreeSet<String>,
+    /// The events of the reply that is being made, by stream, unless the client says for itself what it took.
+    sending: Option<BTreeMap<Arc<str>, Vec<SentEvent>>>,
 }
 
 impl Consuming {
@@ -64,7 +67,29 @@ impl Consuming {
             }
         }
         let acknowledged = kept.into_iter().filter(|(_, it)| it.acknowledged).map(|(key, _)| key).collect();
-        Ok(Self { node: node.clone(), name: consumer.name, hold, acknowledged, left: BTreeSet::new() })
+        let sending = (!first.readings).then(BTreeMap::new);
+        Ok(Self {
+            node: node.clone(),
+            name: consumer.name,
+            hold,
+            acknowledged,
+            left: BTreeSet::new(),
+            sending,
+        })
+    }
+
+    /// Takes an event of the reply that is being made, with the history after it.
+    pub fn note_sending(&mut self, Event { stream, delivery }: &Event, history: u64) {
+        if let Some(sending) = &mut self.sending {
+            sending.entry(stream.clone()).or_default().extend(readings::sent_event(delivery, history));
+        }
+    }
+
+    /// Takes a sign that the call is alive. With a window, the feed knows what the application has read.
+    pub fn note_alive(&self, feed: &Feed, has_window: bool) {
+        for (stream, reached) in feed.reached().take_while(|_| self.sending.is_some()) {
+            self.hold.hear(stream, has_window.then_some(reached));
+        }
     }
 
     /// Fails once the name has a newer holder.
@@ -78,33 +103,25 @@ impl Consuming {
     }
 
     /// Takes note of a reply's events, and adds the notice to each beginning that no acknowledgement led to.
-    pub fn note_sent(&self, events: &mut Vec<proto::Event>) -> Result<(), Status> {
+    pub fn note_sent(&mut self, events: &mut Vec<proto::Event>) -> Result<(), Status> {
         let (mut sent, mut notices) = (BTreeMap::<_, Sent>::new(), Vec::new());
         for proto::Event { stream, kind } in events.iter().filter(|event| !self.left.contains(&event.stream))
         {
             let next = match kind {
                 Some(event::Kind::Batch(batch)) => {
-                    let sent = sent.entry(stream).or_default();
-                    sent.add(batch.seq..batch.seq + 1, batch.history);
                     if Piece::parse(&batch.payload).is_some() {
-                        sent.last_piece = Some(batch.seq);
+                        sent.entry(stream).or_default().last_piece = Some(batch.seq);
                     }
-                    continue;
+                    batch.seq + 1
                 }
-                &Some(
-                    event::Kind::Passed(proto::Passed { first, next, history })
-                    | event::Kind::Gap(proto::Gap { first, next, history, passed: true, .. }),
-                ) => {
-                    sent.entry(stream).or_default().add(first..next, history);
-                    continue;
-                }
+                Some(event::Kind::Passed(passed)) => passed.next,
                 Some(event::Kind::Gap(gap)) => gap.next,
                 Some(event::Kind::Begin(begin)) if self.acknowledged.contains(&stream.to_lowercase()) => {
-                    self.hold.rewind(stream, begin.next, begin.history());
+                    self.hold.rewind(stream, begin.next);
                     begin.next
                 }
                 Some(event::Kind::Begin(begin)) => {
-                    self.hold.rewind(stream, begin.next, begin.history());
+                    self.hold.rewind(stream, begin.next);
                     self.hold.begin(read_position(&self.node, begin.clone(), false)?).map_err(status)?;
                     let (name, next) = (&self.name, begin.next);
                     self.node.log(
@@ -119,7 +136,11 @@ impl Consuming {
             };
             sent.entry(stream).or_default().next = next;
         }
-        sent.into_iter().for_each(|(stream, sent)| self.hold.sent(stream, Some(sent)));
+        let mut sending = self.sending.as_mut().map(std::mem::take).unwrap_or_default();
+        for (stream, sent) in sent {
+            let events = sending.remove(stream.as_str()).unwrap_or_default();
+            self.hold.sent(stream, Some(Sent { events, ..sent }));
+        }
         events.splice(..0, notices);
         Ok(())
     }
@@ -143,8 +164,8 @@ pub async fn acknowledge(
     request: proto::AcknowledgeRequest,
 ) -> Result<proto::Consumer, Status> {
     let (consumers, holder) = (consumers(node)?, read_holder(request.holder, owner)?);
-    let consumer =
-        consumers.acknowledge(&holder, read_positions(node, request.positions)?).map_err(status)?;
+    let moves = readings::with_positions(node, read_positions(node, request.positions)?, request.readings);
+    let consumer = consumers.acknowledge(&holder, moves).map_err(status)?;
     if request.sync {
         consumers.sync().await.map_err(Status::unavailable)?;
     }
@@ -154,9 +175,8 @@ pub async fn acknowledge(
 pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyRequest) -> Result<(), Status> {
     let proto::SendReplyRequest { holder, stream, seq, payload } = request;
     let (consumers, holder, mesh) = (consumers(node)?, read_holder(holder, owner)?, node.mesh());
-    let lane = mesh.stream_named(&stream).filter(|&id| mesh.carries(node.node(), id)).map(Lane::Stream);
-    let lane =
-        lane.ok_or_else(|| Status::failed_precondition("this receiver takes no stream of that name"))?;
+    let id = mesh.stream_named(&stream).filter(|&id| mesh.carries(node.node(), id));
+    let id = id.ok_or_else(|| Status::failed_precondition("this receiver takes no stream of that name"))?;
     if payload.len() > MAX_REPLY_BYTES {
         return Err(Status::invalid_argument(format!("a reply holds {MAX_REPLY_BYTES} bytes at most")));
     }
@@ -170,8 +190,13 @@ pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyReq
     }
     // A copy, or it would keep its connection's whole buffer.
     let reply = Reply { seq, consumer: holder.name.to_lowercase(), payload: payload.to_vec().into() };
-    match ask(node, lane, |ticket| Request::Reply { ticket, reply }).await? {
-        Answer::Replied(taken) => taken.map_err(Status::already_exists),
+    match ask(node, Lane::Stream(id), |ticket| Request::Reply { ticket, reply: reply.clone() }).await? {
+        Answer::Replied { is_new, refusal } => {
+            if is_new {
+                consumers.keep_reply(id, reply).await;
+            }
+            refusal.map_or(Ok(()), |refusal| Err(Status::already_exists(refusal)))
+        }
         other => Err(failure(other)),
     }
 }

@@ -13,6 +13,7 @@ mod listen;
 mod outstanding;
 mod progress;
 mod publish;
+mod readings;
 mod respites;
 mod rings;
 mod sessions;

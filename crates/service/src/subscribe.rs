@@ -28,6 +28,7 @@ use crate::{
     bundle::BUNDLE_BYTES,
     calls::Requests,
     consumers::Consuming,
+    readings,
     ties::{ClientTies, TiedCalls},
 };
 
@@ -60,6 +61,7 @@ pub async fn open(
     let ties = first.call_id.filter(|_| owed).map(|id| tied.open(id, feed.ties(), (first.clock_us, now())));
     let mut call = Call {
         feed,
+        receiver: consuming.as_ref().map(|_| readings::receiver_id(node)),
         consuming,
         requests: requests.fuse(),
         clock,
@@ -78,6 +80,8 @@ pub async fn open(
 struct Call {
     feed: Feed,
     consuming: Option<Consuming>,
+    /// The receiver's id, until a consumer has been told it.
+    receiver: Option<String>,
     requests: Fuse<Requests<proto::SubscribeRequest>>,
     clock: PeerClock,
     window: Option<Window>,
@@ -108,14 +112,23 @@ impl Call {
             }
             if let Some(window) = &mut self.window {
                 self.feed.confirm(window.advance(request.read));
+                self.consuming.iter().for_each(|consuming| consuming.note_alive(&self.feed, true));
                 self.owed = true;
             }
+        }
+        // A client with no window need send nothing more, so only the call's going on can show that it is there.
+        if let (Some(consuming), None) = (&self.consuming, &self.window) {
+            consuming.note_alive(&self.feed, false);
         }
         // Read before the feed works out ages and states, so that they still hold at this reading.
         let as_of_us = self.clock.at_least(now().into());
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
-            let event = match self.poll_event(context) {
+            let polled = self.poll_event(context);
+            if let (Some(consuming), Poll::Ready(Ok(event))) = (&mut self.consuming, &polled) {
+                consuming.note_sending(event, self.feed.history());
+            }
+            let event = match polled {
                 Poll::Ready(Ok(event)) if !self.all_gaps && may_hide_a_fork(&event.delivery) => {
                     self.forked = Some(Status::failed_precondition(format!(
                         "stream {}: its log was restarted, and lacks batches that this subscriber took. Their numbers may have \
@@ -162,6 +175,7 @@ impl Call {
             as_of_us: self.window.as_ref().map(|_| as_of_us),
             leases,
             missing,
+            receiver: self.receiver.take().unwrap_or_default(),
             ties,
         }))
     }

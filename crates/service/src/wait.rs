@@ -47,11 +47,21 @@ fn read(
         return Err(NEEDS_FORMAT_5.into());
     }
     let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
+    let (all, others): (Vec<_>, Vec<_>) = request.who.iter().cloned().partition(|name| is_all(name));
+    // A group may have changed since.
+    let is_exact = |name: &String| is_all(name) || mesh.node_named(name.trim()).is_some();
+    let sent_to = Some(&request.sent_to).filter(|to| !to.is_empty() && to.iter().all(is_exact));
     let wait = Wait {
         seq: request.seq,
         replies: request.replies,
         who: names.resolve(mesh, stream, &request.who)?,
-        is_for_all: request.who.iter().any(|name| is_all(name)),
+        is_for_all: !all.is_empty(),
+        beside_all: if all.is_empty() || others.is_empty() {
+            [].into()
+        } else {
+            names.resolve(mesh, stream, &others)?
+        },
+        sent_to: sent_to.and_then(|to| names.addressees(node, stream, to).ok()),
         taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
         timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
     };
@@ -60,7 +70,7 @@ fn read(
 
 async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waited, Failure> {
     if wait.seq == 0 {
-        return Ok(Waited { lacking: wait.who.to_vec(), replies: Vec::new() });
+        return Ok(Waited { lacking: wait.who.to_vec(), ..Waited::default() });
     }
     let status = match ask(node, Lane::Stream(stream), |ticket| Request::Wait { ticket, wait }).await {
         Ok(Answer::Waited(waited)) => return waited.map_err(|reason| Failure { reason, retry: false }),
@@ -77,10 +87,11 @@ fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitRe
         payload,
     };
     match waited {
-        Ok(Waited { lacking, replies }) => proto::WaitReply {
+        Ok(Waited { lacking, left_out, replies }) => proto::WaitReply {
             id,
             confirmed: lacking.is_empty(),
             lacking: lacking.into_iter().map(|node| mesh.node_name(node)).collect(),
+            left_out: left_out.into_iter().map(|node| mesh.node_name(node)).collect(),
             replies: replies.into_iter().map(reply).collect(),
             failure: None,
         },

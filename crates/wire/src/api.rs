@@ -28,16 +28,21 @@ pub enum Request {
     /// To a source: answers once some receivers have a batch.
     Wait { ticket: Ticket, wait: crate::receipt::Wait },
     /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
-    Taken { consumer: String, receipt: Option<crate::receipt::Receipt> },
+    Taken { consumer: String, taken: Option<crate::taken::Taken> },
     /// To a source: asks in which term it writes, if any. The reply waits until that is not the `known` one.
     Term { ticket: Ticket, known: Option<Term> },
     /// To a receiver: holds a consumer's reply for the writer.
     Reply { ticket: Ticket, reply: crate::receipt::Reply },
+    /// To a receiver as it starts: its last record of the batches that it has had.
+    Received(Bytes),
     /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
     /// outlived the retention time, and any other gets all that the log still keeps.
     Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },
     /// To a receiver: allows a subscription more batches.
     Credit { ticket: Ticket, credit: u32 },
+    /// To a receiver: gives the first number that a subscription's application has not had, or says that it has gone.
+    /// If this comes before `Subscribe`, receipts go by it, and not by what the subscription has been handed.
+    Read { ticket: Ticket, next: Option<Seq> },
     /// To a receiver: ends a subscription.
     Unsubscribe { ticket: Ticket },
     /// To the mesh lane: asks what the node knows of the mesh.
@@ -160,8 +165,8 @@ pub enum Answer {
     Waited(Result<crate::receipt::Waited, String>),
     /// The term in which the source writes, if it does.
     Term(Option<Term>),
-    /// Answers [`Request::Reply`], or says why it will never be taken.
-    Replied(Result<(), String>),
+    /// Answers [`Request::Reply`]: whether it is newly held, and why it is not the receiver's answer, if another's is.
+    Replied { is_new: bool, refusal: Option<String> },
     /// A subscription's next event.
     Delivery(Delivery),
     /// The history of a subscription's position after the beginning or gap that comes next, if it has one.

@@ -18,6 +18,7 @@ pub mod moves;
 mod outbox;
 pub mod receipt;
 mod slips;
+pub mod taken;
 mod time;
 
 pub use beat::{BEAT, Phase, QUICK_BEAT};

@@ -14,6 +14,10 @@ pub const NEEDS_FORMAT_5: &str =
 
 /// The largest reply.
 pub const MAX_REPLY_BYTES: usize = 4096;
+/// How many of a receiver's consumers may answer one batch. Their replies travel in one letter.
+pub const MAX_REPLIERS: usize = 4;
+/// The [weight](Reply::weight) of the replies that a receiver holds for a stream: 2,000 of the largest, or 30,000 short ones.
+pub const HELD_REPLY_BYTES: usize = 8 << 20;
 /// The longest name of a consumer.
 pub const MAX_CONSUMER_BYTES: usize = 64;
 
@@ -74,6 +78,10 @@ pub struct Wait {
     pub who: Arc<[NodeId]>,
     /// Whether they were named as `all`, which for an addressed batch means its addressees.
     pub is_for_all: bool,
+    /// Those that were named beside `all`. They must be among the addressees too.
+    pub beside_all: Arc<[NodeId]>,
+    /// The addressees by the client's word, which counts once the batch has expired.
+    pub sent_to: Option<Addressees>,
     /// The consumer, in lower case, whose acknowledgement counts in place of each receiver's own receipt.
     pub taken_by: Option<String>,
     /// Whether each must have replied too.
@@ -86,15 +94,14 @@ impl Wait {
     /// Applies the addressees that the batch was signed with. Any other receiver only passes it over, and so has
     /// nothing to confirm.
     pub fn for_batch_to(self, to: &Addressees, mesh: &Mesh) -> Result<Self, String> {
-        if self.is_for_all {
-            return Ok(Self { who: to.receivers().map_or(self.who, Arc::from), ..self });
-        }
-        match self.who.iter().find(|&&node| !to.contains(node)) {
+        let named = if self.is_for_all { &self.beside_all } else { &self.who };
+        match named.iter().find(|&&node| !to.contains(node)) {
             Some(&other) => Err(format!(
                 "batch {} is committed, but is not addressed to {}",
                 self.seq,
                 mesh.node_name(other)
             )),
+            None if self.is_for_all => Ok(Self { who: to.receivers().map_or(self.who, Arc::from), ..self }),
             None => Ok(self),
         }
     }
@@ -105,6 +112,8 @@ impl Wait {
 pub struct Waited {
     /// The receivers that have not confirmed.
     pub lacking: Vec<NodeId>,
+    /// Those of them at which the consumer has left the batch out.
+    pub left_out: Vec<NodeId>,
     /// Those of all others, if they were asked for. A wait ends early once it has a megabyte of them.
     pub replies: Vec<(NodeId, Reply)>,
 }

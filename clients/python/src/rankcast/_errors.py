@@ -1,5 +1,7 @@
 """Why a call failed."""
 
+from collections.abc import Sequence
+
 from ._events import Reply
 
 
@@ -24,13 +26,19 @@ class Unknown(Error):
 
 
 class Unconfirmed(Error):
-    """The time ran out. The batch is committed, so the receivers that are `lacking` may yet get it."""
+    """The time ran out, or the consumer left the batch out. The batch is committed, so the receivers that
+    are `lacking`, and not `left_out`, may yet get it."""
 
-    def __init__(self, seq: int | None, lacking: list[str], replies: list[Reply]) -> None:
+    def __init__(
+        self, seq: int | None, lacking: list[str], replies: list[Reply], left_out: Sequence[str] = ()
+    ) -> None:
         super().__init__(seq, lacking, replies)
         self.seq, self.lacking = seq, lacking
         self.replies = replies
         """The others' replies, if those were waited for."""
+        self.left_out = list(left_out)
+        """Those of `lacking` at which the consumer did not act on the batch, as when it was stale."""
 
     def __str__(self) -> str:
-        return f"batch {self.seq} is not confirmed by {', '.join(self.lacking)}"
+        refusal = f"; it was not acted on at {', '.join(self.left_out)}" if self.left_out else ""
+        return f"batch {self.seq} is not confirmed by {', '.join(self.lacking)}{refusal}"

@@ -59,8 +59,14 @@ class NewConsumer:
     stream: str
 
 
+class _Marked:
+    """Holds what ties a batch to its consumer. It is no field, so `asdict` and `pickle` leave it out."""
+
+    __slots__ = ("_mark",)
+
+
 @dataclass(frozen=True, slots=True)
-class Batch:
+class Batch(_Marked):
     """Exactly the bytes that the source signed."""
 
     stream: str
@@ -80,8 +86,17 @@ class Batch:
 
     def is_fresh(self, max_age: float) -> bool:
         """Whether it is not stale, and is known to be no older than `max_age`. A publisher need not set
-        `valid_for`, so whoever acts on batches needs a limit of its own."""
-        return not self.stale and self.age is not None and self.age <= max_age
+        `valid_for`, so whoever acts on batches needs a limit of its own. The answer also goes to
+        `set_taken`, so that a batch which is too old for a consumer is not confirmed as taken."""
+        fresh = not self.stale and self.age is not None and self.age <= max_age
+        self.set_taken(fresh)
+        return fresh
+
+    def set_taken(self, taken: bool) -> None:
+        """For a consumer: says whether it acts on the batch, or leaves it out. Its publisher hears what was
+        last said before the `ack`. If nothing was, a batch is taken unless it is stale."""
+        if mark := getattr(self, "_mark", None):
+            mark.set_taken(self.seq, taken)
 
 
 @dataclass(frozen=True, slots=True)

@@ -66,10 +66,13 @@ class Confirmer:
         taken_by: str | None,
         replies: bool,
         timeout: float,
-    ) -> _Wait[tuple[list[str], list[tuple[str, str, bytes]]]]: ...
+    ) -> _Wait[tuple[list[str], list[tuple[str, str, bytes]], list[str]]]: ...
 
 class Outcomes:
     def next(self) -> _Wait[list[tuple[Receipt, int | Error | None]]]: ...
+
+class Mark:
+    def set_taken(self, seq: int, taken: bool) -> None: ...
 
 class Subscriber:
     def __init__(

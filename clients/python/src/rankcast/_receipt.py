@@ -73,8 +73,9 @@ class Receipt(Future[int | None]):
         """Returns once the batch is committed, and the receivers and groups in `who` have it.
 
         "all" means its addressees, if it has any.
-        With `taken_by`, that consumer must have read it at each of them, and acknowledged it. `timeout` after
-        the commit it raises `Unconfirmed`, which lists who lacks it. It may then be called again.
+        With `taken_by`, that consumer must have taken it at each of them, and acknowledged it. `timeout`
+        after the commit it raises `Unconfirmed`, which lists who lacks it. It may then be called again. It
+        raises sooner if the consumer has left the batch out at all of those.
         """
         self._await(who, taken_by, False, timeout)
 
@@ -89,10 +90,10 @@ class Receipt(Future[int | None]):
     ) -> list[Reply]:
         seq = self.result()
         self._owner.check_threads()
-        lacking, fields = wait(self._confirmer.wait, seq, names(who), taken_by, replies, timeout)
+        lacking, fields, left_out = wait(self._confirmer.wait, seq, names(who), taken_by, replies, timeout)
         answers = [Reply(*each) for each in fields]
         if lacking:
-            raise Unconfirmed(seq, lacking, answers)
+            raise Unconfirmed(seq, lacking, answers, left_out)
         return answers
 
     def done(self) -> bool:

@@ -4,14 +4,16 @@ mod line;
 mod wait;
 
 use std::{
+    collections::HashSet,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use line::Line;
+use rangemap::RangeMap;
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
@@ -28,6 +30,9 @@ const LONGEST_SLICE: Duration = Duration::from_secs(2);
 const RETRIES_IN_A_SLICE: u32 = 5;
 /// How long the last slice's answer is waited for: the longest round trip that clients bear.
 const GRACE: Duration = Duration::from_millis(1500);
+/// How many runs of batches with the same addressees are remembered, and with how many names at most: 16 MB at worst.
+const MAX_SENT: usize = 16_384;
+const MAX_SENT_NAMES: usize = 16;
 /// Stands for never.
 const YEARS: Duration = Duration::from_secs(1 << 30);
 
@@ -41,13 +46,15 @@ struct Sources {
     lines: Vec<Line>,
     /// The one that last answered.
     writer: AtomicUsize,
+    /// Whom its publisher's batches were for. A later writer cannot tell once they have expired.
+    sent_to: Mutex<RangeMap<u64, Vec<String>>>,
 }
 
 impl Confirmer {
     /// For a stream's source and standbys. `""` stands for whichever stream they send.
     pub fn new(stream: impl Into<String>, sources: impl IntoIterator<Item = Endpoint>) -> Self {
         let lines = sources.into_iter().enumerate().map(Line::new).collect();
-        Self(Arc::new(Sources { stream: stream.into(), lines, writer: 0.into() }))
+        Self(Arc::new(Sources { stream: stream.into(), lines, writer: 0.into(), sent_to: Mutex::default() }))
     }
 
     /// The receivers that a wait is for. Call it before you send, and a misspelt name costs no batch.
@@ -57,7 +64,11 @@ impl Confirmer {
 
     /// Returns once each of the receivers has the batch of this number.
     pub async fn wait(&self, seq: u64, wait: &Wait) -> Result<(), Unconfirmed> {
-        let proto::WaitReply { confirmed, lacking, .. } = self.ask(seq, wait, None).await?;
+        let proto::WaitReply { confirmed, mut lacking, left_out, .. } = self.ask(seq, wait, None).await?;
+        if !left_out.is_empty() {
+            lacking.retain(|receiver| !left_out.contains(receiver));
+            return Err(Unconfirmed::LeftOut { seq, receivers: left_out, lacking });
+        }
         if confirmed { Ok(()) } else { Err(Unconfirmed::Lacking { seq, receivers: lacking }) }
     }
 
@@ -87,6 +98,23 @@ impl Confirmer {
         }
     }
 
+    /// Takes the addressees of a batch that has been committed, or none if it is for all.
+    pub(crate) fn note_sent(&self, seq: u64, to: Vec<String>) {
+        if to.len() > MAX_SENT_NAMES {
+            return;
+        }
+        let mut sent_to = self.sent_to();
+        sent_to.insert(seq..seq + 1, if to.is_empty() { vec!["all".into()] } else { to });
+        if let Some((oldest, _)) = sent_to.first_range_value().filter(|_| sent_to.len() > MAX_SENT) {
+            let oldest = oldest.clone();
+            sent_to.remove(oldest);
+        }
+    }
+
+    fn sent_to(&self) -> MutexGuard<'_, RangeMap<u64, Vec<String>>> {
+        self.0.sent_to.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// How the wait stands once it is over.
     async fn ask(
         &self,
@@ -94,7 +122,7 @@ impl Confirmer {
         wait: &Wait,
         mut take: Option<&mut (dyn FnMut(Reply) + Send)>,
     ) -> Result<proto::WaitReply, Error> {
-        let Sources { stream, lines, writer } = &*self.0;
+        let Sources { stream, lines, writer, .. } = &*self.0;
         if lines.is_empty() {
             return Err(Error::Refused("list at least one node".into()));
         }
@@ -102,6 +130,7 @@ impl Confirmer {
             stream: stream.clone(),
             seq,
             replies: take.is_some(),
+            sent_to: self.sent_to().get(&seq).cloned().unwrap_or_default(),
             ..wait.request.clone()
         };
         let mut standing = Err(Error::Unavailable("no source has said in time who has the batch".into()));
@@ -129,10 +158,13 @@ impl Confirmer {
                     writer.store(source, Relaxed);
                     let mut reply = merge(standing.ok(), reply);
                     take.iter_mut().for_each(|take| reply.replies.drain(..).for_each(take));
-                    if reply.confirmed || seq == 0 || now >= due {
+                    if reply.lacking.len() == reply.left_out.len() || seq == 0 || now >= due {
                         return Ok(reply);
                     }
                     request.who.clone_from(&reply.lacking);
+                    if reply.lacking.len() <= MAX_SENT_NAMES {
+                        request.sent_to.clone_from(&reply.lacking);
+                    }
                     (serving, asks[source], slice) = (Some(source), Some(now), LONGEST_SLICE.min(2 * slice));
                     standing = Ok(reply);
                 }
@@ -156,9 +188,11 @@ impl Confirmer {
 /// Two sources' answers may overlap, and come in either order. Only a receiver that still lacked is heard, so none is twice.
 fn merge(earlier: Option<proto::WaitReply>, mut reply: proto::WaitReply) -> proto::WaitReply {
     if let Some(earlier) = earlier {
-        let lacked = std::collections::HashSet::<_>::from_iter(earlier.lacking);
+        let lacked = HashSet::<_>::from_iter(earlier.lacking);
         reply.lacking.retain(|receiver| lacked.contains(receiver));
         reply.replies.retain(|reply| lacked.contains(&reply.receiver));
+        let left_out = HashSet::<_>::from_iter(earlier.left_out.into_iter().chain(reply.left_out));
+        reply.left_out = reply.lacking.iter().filter(|&it| left_out.contains(it)).cloned().collect();
         reply.confirmed = reply.lacking.is_empty();
     }
     reply

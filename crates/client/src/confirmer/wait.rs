@@ -24,7 +24,8 @@ impl Wait {
         Self { request: proto::WaitRequest { who, ..Default::default() }, timeout: Duration::from_secs(10) }
     }
 
-    /// Counts a receiver only once this consumer has read the batch there, and acknowledged it.
+    /// Counts a receiver only once this consumer has read the batch there, taken it and acknowledged it. In a wait
+    /// for replies, only this consumer's counts, even to a batch that it left out.
     pub fn taken_by(mut self, consumer: impl Into<String>) -> Self {
         self.request.taken_by = Some(consumer.into());
         self
@@ -46,6 +47,20 @@ pub enum Unconfirmed {
         seq: u64,
         /// Those that have not confirmed it.
         receivers: Vec<String>,
+    },
+    /// The consumer did not act on the batch at some receivers, as when it was stale.
+    #[error(
+        "batch {seq} was not acted on at {}, where the consumer left it out as stale or refused it{}",
+        receivers.join(", "),
+        if lacking.is_empty() { String::new() } else { format!("; nor is it confirmed by {}", lacking.join(", ")) }
+    )]
+    LeftOut {
+        /// The batch's number.
+        seq: u64,
+        /// Those at which it was left out.
+        receivers: Vec<String>,
+        /// Any others that had not confirmed it when the time ran out.
+        lacking: Vec<String>,
     },
     /// The time ran out before all had replied.
     #[error("batch {seq} is not answered by {}", receivers.join(", "))]

@@ -271,12 +271,12 @@ impl Publisher {
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
-        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to };
+        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
-        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone() })
+        Ok(Receipt { request, to, outcome: receipt, confirmer: self.confirmer.clone() })
     }
 }
 
@@ -310,6 +310,7 @@ pub struct Receipt {
     /// The publisher's number for the batch.
     pub request: u64,
     outcome: oneshot::Receiver<Result<Committed, Error>>,
+    to: Vec<String>,
     confirmer: Confirmer,
 }
 
@@ -333,6 +334,10 @@ impl Future for Receipt {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let outcome = Pin::new(&mut self.outcome).poll(context);
+        if let Poll::Ready(Ok(Ok(Committed { seq: Some(seq) }))) = outcome {
+            let to = std::mem::take(&mut self.to);
+            self.confirmer.note_sent(seq, to);
+        }
         outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(Error::Unknown(RUNTIME_STOPPED.into()))))
     }
 }

@@ -17,6 +17,7 @@ use tokio::{
 };
 use tonic::{Code, Status};
 
+use super::ledger::Ledger;
 use crate::{
     Client, Endpoint, Error, Event, Kind, Position,
     proto::{self, start},
@@ -57,6 +58,7 @@ struct Run {
     /// Whether a receiver has given it the name.
     has_held: AtomicBool,
     replaced: OnceLock<String>,
+    ledger: Ledger,
 }
 
 struct Stream {
@@ -80,6 +82,7 @@ impl Consumer {
             tasks: Once::new(),
             has_held: false.into(),
             replaced: OnceLock::new(),
+            ledger: Ledger::default(),
         };
         Self { run: run.into(), streams: watch::Sender::default() }
     }
@@ -96,6 +99,15 @@ impl Consumer {
             stream.is_some_and(|stream| stream.acknowledge(position))
         });
         Ok(())
+    }
+
+    /// See [`Batch::set_taken`](crate::Batch::set_taken).
+    pub fn set_taken(&self, stream: &str, seq: u64, is_taken: bool) {
+        self.ledger().mark(stream).set_taken(seq, is_taken);
+    }
+
+    pub(super) fn ledger(&self) -> &Ledger {
+        &self.run.ledger
     }
 
     /// Batches that are for others need no acknowledgement of their own. The receivers hear of it at the next repeat.
@@ -307,8 +319,16 @@ impl Run {
         sync: bool,
     ) -> Result<proto::Consumer, Error> {
         let mut client = self.client(receiver).await?.0;
-        let request = proto::AcknowledgeRequest { holder: Some(self.holder()), positions, sync };
-        Ok(client.acknowledge(request).await.map_err(|status| self.failed(status))?.into_inner())
+        let readings = self.ledger.readings(receiver, &positions);
+        let request = proto::AcknowledgeRequest {
+            holder: Some(self.holder()),
+            positions: positions.clone(),
+            sync,
+            readings,
+        };
+        let consumer = client.acknowledge(request).await.map_err(|status| self.failed(status))?;
+        self.ledger.told(receiver, &positions);
+        Ok(consumer.into_inner())
     }
 
     /// The answers that come in time.

@@ -5,12 +5,16 @@ mod consumer;
 mod cursor;
 mod detour;
 mod intake;
+mod ledger;
 mod reading;
 mod standings;
 
 use std::{future::poll_fn, task::Poll, time::Duration};
 
-pub use self::consumer::{Consumer, MAX_REPLY_BYTES};
+pub use self::{
+    consumer::{Consumer, MAX_REPLY_BYTES},
+    ledger::Mark,
+};
 use self::{
     cursor::Cursor,
     reading::{Reading, Step},
@@ -174,11 +178,12 @@ impl Subscriber {
             self.consumer.iter().try_for_each(Consumer::check_held)?;
             match step? {
                 Step::Split(reading) => self.readings.push(reading),
-                Step::Event(event) => {
+                Step::Event(mut event) => {
                     if matches!(event.kind, Kind::Batch(_)) {
                         self.as_of = self.readings[index].as_of;
                     }
                     let receiver = self.readings[index].receivers.place();
+                    self.readings[index].note_given(&mut event);
                     self.consumer.iter().for_each(|consumer| consumer.returned(&event, receiver));
                     if let (Kind::Passed(seqs), Some(consumer)) = (&event.kind, &self.consumer) {
                         self.positions()

@@ -117,6 +117,15 @@ impl Reading {
         Ok(())
     }
 
+    /// Enters the event that it has just returned in its consumer's ledger.
+    pub fn note_given(&self, event: &mut Event) {
+        let (Some(consumer), Call::Open(intake)) = (&self.consumer, &self.call) else { return };
+        let cursor = self.cursors.iter().find(|cursor| cursor.start.stream() == event.stream);
+        if let Some(Start::At(after)) = cursor.map(|cursor| &cursor.start) {
+            consumer.ledger().give(event, (self.receivers.place(), &intake.receiver), after.history());
+        }
+    }
+
     /// Gives up a call that has failed, and returns the error if no other can do better.
     fn recover(&mut self, error: Error) -> Result<(), Error> {
         match error {
@@ -155,6 +164,7 @@ impl Reading {
             timely: self.timely,
             all_gaps: true,
             passed: true,
+            readings: true,
             wait_for_missing: self.several && self.accepted,
             ..Default::default()
         };

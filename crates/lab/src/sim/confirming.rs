@@ -79,6 +79,8 @@ impl Confirming {
                 seq: batch.seq,
                 who: batch.lacking.clone(),
                 is_for_all: false,
+                beside_all: [].into(),
+                sent_to: None,
                 taken_by: None,
                 replies: false,
                 timeout: CONFIRM_SLICE,

@@ -28,8 +28,25 @@ pub fn decode(bytes: &[u8]) -> Option<Vec<Consumer>> {
 #[cfg(test)]
 mod tests {
     use rankcast_topology::DeploymentId;
+    use rankcast_wire::receipt::{Receipt, Run};
 
     use super::{super::Position, *};
+
+    #[test]
+    fn the_receipts_in_a_file_of_release_0_5_0_are_kept() {
+        let taken =
+            r#"{"north":{"runs":[{"seqs":{"start":2,"end":9},"history":18446744073709551615}],"next":5}}"#;
+        let json =
+            format!(r#"{{"consumers":[{{"name":"a","owner":"user:1","positions":[],"taken":{taken}}}]}}"#);
+        let old = decode(format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes()).unwrap();
+        let receipts =
+            Vec::from_iter(old[0].taken["north"].spans().map(|span| (span.is_taken, span.receipt())));
+        assert_eq!(
+            receipts,
+            [(true, Receipt { runs: vec![Run { seqs: 2..9, history: u64::MAX }], next: 5 })]
+        );
+        assert_eq!(decode(encode(old.clone()).as_bytes()), Some(old));
+    }
 
     #[test]
     fn a_file_reads_back_and_none_that_is_cut_short_or_has_a_bit_flipped_does() {

@@ -3,22 +3,31 @@
 //! Every call works on memory alone, and a thread saves behind it, so no disk holds up a client. What the disk holds is
 //! therefore never ahead of what was acknowledged: a crash or an old copy costs repeats.
 
+mod answers;
 mod file;
 mod handed;
 mod saver;
 mod table;
 
-use std::{sync::Arc, task::Context};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    task::Context,
+};
 
 use rankcast_protocol::Input;
-use rankcast_topology::Mesh;
-use rankcast_wire::{History, Lane, Seq, api::Request, receipt::Receipt};
+use rankcast_topology::{Mesh, StreamId};
+use rankcast_wire::{
+    Lane, Seq,
+    api::Request,
+    receipt::Reply,
+    taken::{Reading, Taken},
+};
 use tokio::sync::oneshot;
 
 pub(crate) use self::saver::{Store, load};
 pub use self::{
     file::decode as decode_file,
-    handed::Sent,
+    handed::{Sent, SentEvent},
     table::{Consumer, Holder, Position, Refusal, key},
 };
 use crate::{
@@ -30,9 +39,20 @@ use crate::{
 pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterator<Item = Input> + use<> {
     let stream = if let Lane::Stream(id) = lane { Some(mesh.stream_name(id).to_lowercase()) } else { None };
     let taken = move |mut it: Consumer| {
-        Some(Request::Taken { receipt: Some(it.taken.remove(stream.as_ref()?)?), consumer: it.name })
+        Some(Request::Taken { taken: Some(it.taken.remove(stream.as_ref()?)?), consumer: it.name })
     };
-    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).map(Input::Request)
+    let answers = match (lane, shared.consumers.answers.get()) {
+        (Lane::Stream(id), Some(answers)) => answers.briefing(id),
+        _ => Vec::new(),
+    };
+    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).chain(answers).map(Input::Request)
+}
+
+/// Keeps a lane's record of the batches that it has had, for the next start.
+pub(crate) fn keep_received(shared: &Shared, stream: StreamId, record: bytes::Bytes) {
+    if let Some(answers) = shared.consumers.answers.get() {
+        answers.keep_received(stream, record);
+    }
 }
 
 /// The consumers of a running node. No method waits for the disk, except [`sync`](Self::sync).
@@ -44,9 +64,23 @@ impl Consumers {
         Self(shared)
     }
 
-    /// Claims the holder's name, moves its positions, and returns the consumer.
-    pub fn acknowledge(&self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
-        let consumer = saver::change(&self.0, |table| table.acknowledge(holder, positions))?;
+    /// Claims the holder's name, moves its positions, and returns the consumer. Each position comes with what the
+    /// application has read at this receiver, and no save parts them.
+    pub fn acknowledge(
+        &self,
+        holder: &Holder,
+        moves: Vec<(Position, Vec<Reading>)>,
+    ) -> Result<Consumer, Refusal> {
+        let consumer = saver::change(&self.0, |table| {
+            let mut consumer = table.acknowledge(holder, moves.iter().map(|(it, _)| it.clone()).collect())?;
+            for (Position { stream, next, .. }, readings) in moves {
+                table.handed_to_holder(&holder.name, &stream).into_iter().for_each(|it| it.acknowledge(next));
+                consumer.taken.extend(
+                    table.take(&holder.name, &stream, readings).map(|it| (stream.to_lowercase(), it)),
+                );
+            }
+            Ok(consumer)
+        })?;
         consumer
             .taken
             .iter()
@@ -59,16 +93,29 @@ impl Consumers {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
     }
 
+    /// Keeps a reply that a lane holds, for the next start. It waits a little for the write, and not for the disk.
+    pub async fn keep_reply(&self, stream: StreamId, reply: Reply) {
+        let Some(answers) = self.0.consumers.answers.get() else { return };
+        let failure = answers.keep_reply(stream, reply).await.err();
+        if let (false, Some(cause)) = (answers.is_failing.swap(failure.is_some(), SeqCst), failure) {
+            let failure = format!(
+                "the receiver cannot save its consumers' replies: {cause}. A restart would lose them"
+            );
+            self.0.alarm("consumers_unsaved", failure);
+        }
+    }
+
     /// Whether what the consumer has lately been sent shows that a batch is no piece of a file.
     pub fn is_plain(&self, name: &str, stream: &str, seq: Seq) -> bool {
         self.0.consumers.read(|table| table.is_plain(name, stream, seq))
     }
 
     /// A lane that is too busy for this hears at the next acknowledgement, which clients repeat.
-    fn tell_lane(&self, consumer: &str, stream: &str, receipt: Option<Receipt>) {
+    fn tell_lane(&self, consumer: &str, stream: &str, taken: Option<Taken>) {
         let Some(lane) = lock(&self.0.view).mesh.stream_named(stream).map(Lane::Stream) else { return };
-        let taken = Input::Request(Request::Taken { consumer: consumer.into(), receipt });
-        self.0.mailbox(lane).offer(Mail::Input(lane, taken), Class::Notes, size_of::<Mail>());
+        let bytes = size_of::<Mail>() + taken.as_ref().map_or(0, Taken::size) * size_of::<Reading>();
+        let taken = Input::Request(Request::Taken { consumer: consumer.into(), taken });
+        self.0.mailbox(lane).offer(Mail::Input(lane, taken), Class::Notes, bytes);
     }
 
     /// Claims the holder's name for a subscription, and takes the positions that it has `brought` for acknowledged.
@@ -124,10 +171,10 @@ impl Hold {
         saver::change(&self.shared, |table| table.begin(&self.name, self.call, position))
     }
 
-    /// Notes where the subscription starts in a stream, with the history up to there.
-    pub fn rewind(&self, stream: &str, next: Seq, history: History) {
+    /// Notes where the subscription starts in a stream.
+    pub fn rewind(&self, stream: &str, next: Seq) {
         saver::change(&self.shared, |table| {
-            table.handed(&self.name, self.call, stream).map(|it| it.rewind(next, history))
+            table.handed(&self.name, self.call, stream).map(|it| it.rewind(self.call, next, crate::now()))
         });
     }
 
@@ -135,8 +182,23 @@ impl Hold {
     pub fn sent(&self, stream: &str, sent: Option<Sent>) {
         saver::change(&self.shared, |table| {
             table.sent(&self.name, self.call, stream, sent.as_ref().map(|sent| sent.next));
-            table.handed(&self.name, self.call, stream).zip(sent).map(|(handed, sent)| handed.add(sent))
+            table.handed(&self.name, self.call, stream).map(|handed| match sent {
+                Some(sent) => handed.add(self.call, sent),
+                None => handed.close(self.call),
+            })
         });
+    }
+
+    /// For a client that does not say what it took: notes that its call is alive, and perhaps that the application has
+    /// had all below `read`.
+    pub fn hear(&self, stream: &str, read: Option<Seq>) {
+        let taken = saver::change(&self.shared, |table| {
+            table.handed_to_holder(&self.name, stream)?.hear(self.call, read, crate::now());
+            table.take(&self.name, stream, Vec::new())
+        });
+        if taken.is_some() {
+            Consumers(self.shared.clone()).tell_lane(&self.name, stream, taken);
+        }
     }
 }
 

@@ -3,14 +3,14 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read},
-    sync::{Arc, Condvar, Mutex},
+    sync::{Arc, Condvar, Mutex, OnceLock},
     thread,
     time::Duration,
 };
 
 use tokio::sync::watch;
 
-use super::{file, table::Table};
+use super::{answers::Answers, file, table::Table};
 use crate::{
     folder,
     shared::{Shared, lock},
@@ -28,6 +28,8 @@ pub(crate) struct Store {
     /// Rung when a save is wanted at once, and when the thread ends.
     bell: Condvar,
     saves: watch::Sender<Saves>,
+    /// From the node's start on.
+    pub(super) answers: OnceLock<Answers>,
 }
 
 #[derive(Default)]
@@ -76,6 +78,12 @@ impl Store {
 
 /// Reads the file. One that cannot be used is set aside, and the node goes on without it.
 pub(crate) fn load(shared: &Shared) {
+    let mesh = lock(&shared.view).mesh.clone();
+    let streams = mesh.streams.keys().copied().filter(|&it| mesh.receiver_key(it, shared.node).is_some());
+    shared
+        .consumers
+        .answers
+        .get_or_init(|| Answers::load(&shared.folder, (mesh.deployment, shared.node), streams));
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
     match read.and_then(|_| file::decode(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
@@ -111,9 +119,10 @@ fn run(shared: &Shared) {
         state.is_urgent = false;
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
+        let synced = store.answers.get().map_or(Ok(()), Answers::sync);
         let saved =
             folder::replace(&shared.folder.join(folder::CONSUMERS), file::encode(consumers).as_bytes());
-        report(shared, saved.map(|()| version));
+        report(shared, saved.and(synced).map(|()| version));
         state = lock(&store.state);
         if is_last {
             break;

@@ -1,9 +1,15 @@
 //! The rules for names, holders and positions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, RandomState},
+};
 
 use rankcast_topology::DeploymentId;
-use rankcast_wire::{History, Seq, receipt::Receipt};
+use rankcast_wire::{
+    History, Seq,
+    taken::{Reading, Taken},
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -13,6 +19,9 @@ use super::handed::Handed;
 const MAX_NAMES: usize = 1024;
 /// Sixteen streams for each name. Every save writes them all, which is about 2 MB.
 const MAX_POSITIONS: usize = 16 * MAX_NAMES;
+/// What one position keeps of its consumer's statements, and what all share, since every save writes them too.
+const MOST_TAKEN: usize = 2048;
+const SHARED_TAKEN: usize = 4 * MAX_POSITIONS;
 const MAX_NAME_BYTES: usize = rankcast_wire::receipt::MAX_CONSUMER_BYTES;
 /// A client may bring the position of a stream that this node has yet to hear of.
 const MAX_STREAM_BYTES: usize = 256;
@@ -61,8 +70,8 @@ pub struct Consumer {
     /// One for each stream.
     pub positions: Vec<Position>,
     /// What it has read at this receiver and acknowledged, by the stream's name in lower case.
-    #[serde(default)]
-    pub taken: BTreeMap<String, Receipt>,
+    #[serde(default, rename = "readings", alias = "taken")]
+    pub taken: BTreeMap<String, Taken>,
     /// Whether a subscription holds it.
     #[serde(skip)]
     pub connected: bool,
@@ -132,7 +141,7 @@ struct Entry {
     owner: String,
     positions: BTreeMap<String, Position>,
     handed: BTreeMap<String, Handed>,
-    taken: BTreeMap<String, Receipt>,
+    taken: BTreeMap<String, Taken>,
     /// The latest holder's `started_us`, since the node started.
     holder: u64,
     /// The streams that it has acknowledged in.
@@ -150,9 +159,7 @@ impl Table {
     pub fn restore(consumers: Vec<Consumer>) -> Self {
         let entry = |Consumer { name, owner, positions, taken, .. }| {
             let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
-            let handed =
-                taken.iter().map(|(stream, taken)| (stream.clone(), Handed::restore(taken))).collect();
-            (name, Entry { owner, positions, handed, taken, ..Entry::default() })
+            (name, Entry { owner, positions, taken, ..Entry::default() })
         };
         let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
         Self { positions: entries.values().map(|entry| entry.positions.len()).sum(), entries, version: 0 }
@@ -239,9 +246,36 @@ impl Table {
         Some(entry.handed.entry(stream.to_lowercase()).or_default())
     }
 
+    /// What the name's holder has been handed of a stream, in any of its calls.
+    pub fn handed_to_holder(&mut self, name: &str, stream: &str) -> Option<&mut Handed> {
+        self.entries.get_mut(&name.to_lowercase())?.handed.get_mut(&stream.to_lowercase())
+    }
+
+    /// Stores a consumer's statements about a stream, with those that the receiver can by now make for it. Returns all
+    /// that it has taken there, if any is news.
+    pub fn take(&mut self, name: &str, stream: &str, mut readings: Vec<Reading>) -> Option<Taken> {
+        let stream = stream.to_lowercase();
+        let entry =
+            self.entries.get_mut(&name.to_lowercase()).filter(|it| it.positions.contains_key(&stream))?;
+        if let Some(handed) = entry.handed.get_mut(&stream) {
+            readings.extend(handed.settle(crate::now(), || RandomState::new().hash_one(())));
+        }
+        readings.first()?;
+        let taken = entry.taken.entry(stream).or_default();
+        let is_news = readings.into_iter().fold(false, |is_news, reading| taken.add(reading) | is_news);
+        taken.trim(MOST_TAKEN.min(SHARED_TAKEN / self.positions));
+        self.version += u64::from(is_news);
+        is_news.then(|| taken.clone())
+    }
+
     pub fn close(&mut self, name: &str, call: u64) {
         let name = name.to_lowercase();
         self.entries.get_mut(&name).and_then(|entry| entry.calls.remove(&call));
+        self.entries
+            .get_mut(&name)
+            .into_iter()
+            .flat_map(|it| it.handed.values_mut())
+            .for_each(|it| it.close(call));
         self.prune(&name);
     }
 
@@ -266,6 +300,7 @@ impl Table {
         if std::mem::replace(&mut entry.holder, holder.started_us) != holder.started_us {
             entry.calls.clear();
             entry.moved.clear();
+            entry.handed.clear();
         }
         let consumer = work(self, &name).map(|()| self.entries[&name].view(&name));
         self.prune(&name);
@@ -291,10 +326,6 @@ impl Table {
             let is_first = position.acknowledged && entry.moved.insert(stream.clone());
             let moves = |kept: &Position| *kept != position && (is_first || kept.next <= position.next);
             if entry.positions.get(&stream).is_none_or(moves) {
-                let handed = entry.handed.get_mut(&stream).filter(|_| position.acknowledged);
-                entry.taken.extend(
-                    handed.and_then(|it| it.acknowledge(position.next)).map(|taken| (stream.clone(), taken)),
-                );
                 entry.positions.insert(stream, position);
                 self.version += 1;
             }

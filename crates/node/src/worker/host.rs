@@ -52,6 +52,9 @@ impl Thread {
             Mail::Credit(lane, ticket, unsent) => {
                 ask(lane, Request::Credit { ticket, credit: unsent.swap(0, SeqCst) })
             }
+            Mail::Read(lane, ticket, next) => {
+                ask(lane, Request::Read { ticket, next: Some(next.swap(0, SeqCst)) })
+            }
             Mail::Unsubscribe(lane, ticket) => self
                 .callers
                 .get_mut(&lane)?
@@ -141,6 +144,9 @@ impl Host<Arc<Outlet>> for Thread {
         }
         if let (Some(memo), Lane::Stream(stream)) = (out.memo.take(), out.io.lane) {
             memos::put(&self.shared, stream, memo);
+        }
+        if let (Some(record), Lane::Stream(stream)) = (out.received.take(), out.io.lane) {
+            consumers::keep_received(&self.shared, stream, record);
         }
         lock(&self.shared.lane_totals[self.index]).set(out.io.lane, &out.io.counters);
         // Through a backlog, earlier flights must leave while later ones are worked on.

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use rankcast_topology::NodeId;
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Ties, Time,
@@ -28,6 +29,8 @@ const LEASE_LOW: Duration = Duration::from_secs(2);
 const SATED: Duration = Duration::from_millis(50);
 /// How many batches are fetched for it before its client has shown its pace.
 const LEAST_AHEAD: u64 = 16;
+/// How many of its gaps it tells apart. A timely subscriber that lags gets about one a second.
+const MAX_SKIPPED: usize = 1024;
 
 /// A subscription whose start is known.
 pub(super) struct Cursor {
@@ -58,6 +61,8 @@ pub(super) struct Cursor {
     pub age: Option<Duration>,
     /// How many of its batches have expired since it was last live.
     pub expired: u64,
+    /// The batches that it was given a gap for.
+    pub skipped: RangeSet<Seq>,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -105,6 +110,7 @@ impl Cursor {
             cancelled: Cancelled::default(),
             age: None,
             expired: 0,
+            skipped: RangeSet::new(),
             credit,
             fetched_to: position,
             state: None,
@@ -212,6 +218,7 @@ impl Cursor {
                     Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) },
                     out,
                 );
+                self.note_skipped(seqs.clone());
                 gaps.push((seqs, cause));
             } else {
                 break;
@@ -318,9 +325,13 @@ impl Cursor {
         }
     }
 
-    /// Whether its client has taken nothing for so long that it is behind.
-    pub fn is_stalled(&self, now: Time) -> bool {
-        self.credit == 0 && self.moved.is_none_or(|moved| now >= moved + BEHIND)
+    fn note_skipped(&mut self, seqs: Range<Seq>) {
+        self.skipped.insert(seqs);
+        // Joining the oldest two can only hold a receipt back.
+        let first = self.skipped.first().filter(|_| self.skipped.len() > MAX_SKIPPED).cloned();
+        if let Some((first, second)) = first.zip(self.skipped.iter().nth(1).cloned()) {
+            self.skipped.insert(first.start..second.end);
+        }
     }
 
     /// Whether its batches come, but more slowly than its client takes them.

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
+use rangemap::RangeSet;
 use rankcast_topology::StreamKeys;
-use rankcast_wire::{Extent, Outbox, Seq, Time};
+use rankcast_wire::{Extent, Outbox, Seq, api::Ticket};
 
 use super::Receiver;
 use crate::fetch::{ASK_LIFE, Owner};
 
 impl Receiver {
-    /// The first number that the foremost subscription has not been handed. If its client has stalled, it is the first
-    /// that it needs and this receiver has never had.
-    pub fn needed(&self, now: Time) -> Option<Seq> {
-        let front = self.subscriptions.front()?;
-        if front.is_stalled(now) { self.subscriptions.settled() } else { Some(front.position) }
+    /// Each subscription, the first number that it has not been handed, and the batches that it was given a gap for.
+    pub fn handed(&self) -> impl Iterator<Item = (Ticket, Seq, &RangeSet<Seq>)> {
+        static NONE: RangeSet<Seq> = RangeSet::new();
+        let begun = self.subscriptions.cursors().iter().map(|it| (it.ticket, it.position, &it.skipped));
+        begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0, &NONE)))
     }
 
     /// The keys with which it can read sealed batches.

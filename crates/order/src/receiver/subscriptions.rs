@@ -287,6 +287,11 @@ impl Subscriptions {
         self.front().map(|front| self.seen.first_unseen(front.position))
     }
 
+    /// The subscriptions whose starts are not known yet.
+    pub fn unbegun(&self) -> impl Iterator<Item = Ticket> {
+        self.pending.iter().map(|pending| pending.ticket)
+    }
+
     /// The foremost subscription.
     pub fn front(&self) -> Option<&Cursor> {
         self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))

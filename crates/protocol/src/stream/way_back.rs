@@ -69,6 +69,7 @@ impl<M: Host> Machine for WithWayBack<M> {
             self.machine.handle(input, out);
         }
         self.machine.pump(&mut self.parts, &mut out.io);
+        out.received = self.parts.0.take_record(out.io.now);
     }
 
     fn deadline(&self) -> Option<Time> {
@@ -94,7 +95,8 @@ impl Host for Source {
                 commits.push(&flight, out.wall);
             }
         }
-        tally.pump(|seq, out| Some(self.order.look_up(seq, out)?.info().to.clone()), out);
+        let has_expired = |seq| self.writer.extent().is_some_and(|log| seq < log.oldest);
+        tally.pump(has_expired, |seq, out| self.order.look_up(seq, out), out);
         desk.pump(|ask| commits.answer(ask, self.writer.extent().map(|log| log.next)), out);
     }
 }
@@ -112,8 +114,13 @@ impl Host for Receiver {
         let new = self.arrivals.readable.drain(..).filter_map(|arrival| responder.arrived(arrival));
         new.filter(|_| desk.is_watched()).for_each(|seqs| marks.push(seqs, out.now, out.wall));
         let order = &mut self.order;
-        responder.set_needed(order.needed(out.now));
-        let missing = responder.pump(|| Sight { log: order.extent(), round_trip: order.round_trip() }, out);
+        responder.follow(order.handed());
+        let sight = || Sight {
+            log: order.extent(),
+            round_trip: order.round_trip(),
+            handed: order.handed().collect(),
+        };
+        let missing = responder.pump(sight, out);
         if !missing.is_empty() {
             order.fetch(missing, out);
         }

@@ -150,9 +150,14 @@ async fn consume_plain(grid: &Path, payload: &Bytes) {
             }
         }
         let (holder, positions) = (holder.clone(), vec![position.clone()]);
-        stub.acknowledge(proto::AcknowledgeRequest { holder, positions, sync: count >= COUNT })
-            .await
-            .unwrap();
+        stub.acknowledge(proto::AcknowledgeRequest {
+            holder,
+            positions,
+            sync: count >= COUNT,
+            ..Default::default()
+        })
+        .await
+        .unwrap();
     }
 }
 

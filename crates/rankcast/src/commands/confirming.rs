@@ -1,12 +1,21 @@
 //! Whom `rankcast publish` addresses, and what it waits for once a batch is committed.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use rankcast_client::{Confirmer, Error, Publisher, Reply, Unconfirmed, Wait};
+use rankcast_client::{Client, Confirmer, Endpoint, Error, Outcome, Publisher, Reply, Unconfirmed, Wait};
 use serde_json::json;
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::{
+    sync::mpsc::UnboundedSender,
+    time::{Instant, sleep},
+};
+
+/// How soon the next source is asked, after one that cannot say.
+const RETRY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct WaitArgs {
@@ -19,7 +28,8 @@ pub struct WaitArgs {
     // every job. Turn it on for commands. See journal/receipts.md.
     #[arg(long, value_name = "WHO", value_delimiter = ',')]
     wait: Vec<String>,
-    /// Wait instead until this consumer has acknowledged each batch at each of them [default WHO: all]
+    /// Wait instead until this consumer has taken and acknowledged each batch at each of them. With --replies, only its
+    /// replies count [default WHO: all]
     #[arg(long, value_name = "CONSUMER")]
     taken_by: Option<String>,
     /// Wait for each one's reply, and print only those, as lines of JSON [default WHO: all]
@@ -61,6 +71,60 @@ impl Confirming {
             self.confirmer.wait(seq, &self.wait).await?;
         }
         Ok(seq)
+    }
+}
+
+/// What an earlier run of a job committed. A resumed job waits for those batches too.
+#[derive(Default)]
+pub struct Earlier {
+    /// The numbers of the latest, in order.
+    pub seqs: VecDeque<u64>,
+    /// How many came before those. Their numbers are forgotten.
+    pub forgotten: u64,
+}
+
+impl Earlier {
+    /// Asks whichever source can say, before the publisher has sent anything.
+    pub async fn find(
+        sources: &[Endpoint],
+        stream: &str,
+        publisher: &Publisher,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let mut earlier = Self { seqs: VecDeque::new(), forgotten: publisher.last_request() };
+        let due = Instant::now().checked_add(timeout);
+        for source in sources.iter().cycle() {
+            match earlier.ask(source, stream, publisher.id()).await {
+                Ok(()) => break,
+                Err(error) if due.is_some_and(|due| Instant::now() >= due) => return Err(error),
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// Goes back from the latest, as the oldest are forgotten first.
+    async fn ask(&mut self, source: &Endpoint, stream: &str, id: &str) -> Result<()> {
+        let mut client = Client::connect(source).await?;
+        while self.forgotten > 0 {
+            match client.outcome(stream, id, self.forgotten).await? {
+                Outcome::Committed(Some(seq)) => self.seqs.push_front(seq),
+                Outcome::Committed(None) => break,
+                Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => return Err(anyhow!(reason)),
+            }
+            self.forgotten -= 1;
+        }
+        Ok(())
+    }
+
+    /// Fails if there are any that nobody can be asked about.
+    pub fn check_known(&self) -> Result<()> {
+        ensure!(
+            self.forgotten == 0,
+            "it is unknown who has the first {} batches of the earlier run, as their numbers are forgotten",
+            self.forgotten
+        );
+        Ok(())
     }
 }
 

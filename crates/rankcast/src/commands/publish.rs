@@ -25,7 +25,7 @@ use rankcast_client::{Endpoint, Error, MAX_BATCH_BYTES, Publisher, Receipt, Unco
 use rustix::fs::{Mode, OFlags};
 use tokio::sync::{Notify, mpsc};
 
-use super::confirming::{Confirming, Shortfall, WaitArgs};
+use super::confirming::{Confirming, Earlier, Shortfall, WaitArgs};
 use crate::{
     block_on,
     blocking::Blocking,
@@ -126,9 +126,10 @@ pub fn run(args: Args) -> Result<()> {
     let so_far = Arc::clone(&account);
     let stop = stop::signal(move || format!("{so_far}: {INTERRUPTED}"))?;
     let stopped = rankcast_service::stop_flag()?;
+    stop::also_at_hangup_or_quit(&stopped)?;
     block_on(async {
         let mut stop = std::pin::pin!(stop);
-        let (publisher, confirming) = tokio::select! {
+        let (publisher, confirming, earlier) = tokio::select! {
             opened = open(sources, &mut input, &args) => opened?,
             () = &mut stop => bail!("{account}: {INTERRUPTED}"),
         };
@@ -145,12 +146,20 @@ pub fn run(args: Args) -> Result<()> {
         };
         let mut out =
             Printer { out: BufWriter::new(Blocking(io::stdout())), printed: Ok(()), failed: &must_end };
-        let reporting =
-            report(sent, confirming.as_ref(), &id, args.quiet || args.wait.replies, &mut out, &account);
+        let reporting = report(
+            &earlier,
+            sent,
+            confirming.as_ref(),
+            &id,
+            args.quiet || args.wait.replies,
+            &mut out,
+            &account,
+        );
         let (sent, shortfall) = tokio::try_join!(sending, reporting)?;
         shortfall
             .into_result()
             .and(sent)
+            .and(earlier.check_known())
             .and(out.printed.context("cannot write to standard output"))
             .map_err(|cause| anyhow!("{account}: {cause:#}"))
     })
@@ -160,10 +169,10 @@ async fn open(
     sources: Vec<Endpoint>,
     input: &mut mpsc::Receiver<Result<Batch>>,
     args: &Args,
-) -> Result<(Publisher, Option<Confirming>)> {
+) -> Result<(Publisher, Option<Confirming>, Earlier)> {
     let publisher = match &args.id {
-        Some(id) => Publisher::builder(id, sources),
-        None => Publisher::temporary(sources),
+        Some(id) => Publisher::builder(id, sources.clone()),
+        None => Publisher::temporary(sources.clone()),
     };
     let publisher = publisher.stream(args.stream.clone().unwrap_or_default());
     let publisher = publisher.give_up_after(args.timeout).open().await?;
@@ -172,7 +181,13 @@ async fn open(
     }
     let confirming =
         Confirming::open(&args.wait, args.timeout, &publisher).await.context("nothing was sent")?;
-    Ok((publisher, confirming))
+    let mut earlier = Earlier::default();
+    if args.resume && confirming.is_some() {
+        let found =
+            Earlier::find(&sources, args.stream.as_deref().unwrap_or_default(), &publisher, args.timeout);
+        earlier = found.await.context("cannot find the earlier run's batches, and nothing was sent")?;
+    }
+    Ok((publisher, confirming, earlier))
 }
 
 /// Reads the inputs on a thread of their own. A bad file stops the command before anything is sent,
@@ -282,6 +297,7 @@ enum News {
 
 /// Prints each batch's number as it is committed, and again as it is confirmed. One that is not ends the sending.
 async fn report(
+    earlier: &Earlier,
     mut sent: mpsc::Receiver<Receipt>,
     confirming: Option<&Confirming>,
     id: &str,
@@ -293,7 +309,11 @@ async fn report(
     let mut commits = std::pin::pin!(receipts.then(|receipt| committed(receipt, id, account)).fuse());
     let (lines, mut replies) = mpsc::unbounded_channel();
     let (mut waits, mut shortfall) = (FuturesOrdered::new(), Shortfall::default());
+    let mut earlier = earlier.seqs.iter();
     while !(commits.is_terminated() && waits.is_empty() && replies.is_empty()) {
+        for &seq in earlier.by_ref().take(UNREPORTED - waits.len()) {
+            waits.extend(confirming.map(|confirming| confirming.wait(Some(seq), &lines)));
+        }
         let takes_more = waits.len() < UNREPORTED && !commits.is_terminated();
         let next = async {
             tokio::select! {

@@ -382,6 +382,7 @@ async fn a_plain_client_keeps_its_beginning_and_its_notice_until_it_acknowledges
             holder: holder(run),
             positions: vec![position],
             sync: true,
+            ..Default::default()
         };
         let unsent = stub.acknowledge(ack(Position { next: 99, ..begin.clone() })).await;
         assert_eq!(unsent.unwrap_err().code(), Code::OutOfRange);

@@ -14,6 +14,7 @@ mod importing;
 #[cfg(feature = "lab")]
 mod lab;
 mod leases;
+mod lost_receipts;
 mod numbering;
 mod operating;
 mod orders;
@@ -34,5 +35,7 @@ mod silence;
 mod slips;
 mod stops;
 mod stored;
+mod taken;
+mod taken_under_faults;
 mod turns;
 mod upgrade;

@@ -1,5 +1,6 @@
 //! A receiver's part.
 
+mod readers;
 mod received;
 mod replies;
 mod retry;
@@ -7,41 +8,52 @@ mod session;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    ops::Range,
     time::Duration,
 };
 
+use bytes::Bytes;
+use rangemap::RangeSet;
 use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Extent, Identity, Outbox, Seq, Time,
-    api::{self, Answer, Request},
+    api::{self, Request},
     earliest,
-    receipt::Receipt,
+    receipt::{Receipt, Run},
+    taken::Taken,
 };
+pub use readers::Handed;
+use readers::Readers;
 pub use received::Arrival;
 use received::Received;
-use replies::{Refusal, Replies};
+use replies::Replies;
 use session::{Round, Session};
 
 use crate::{
     Part,
-    message::{Contents, Message, Query, Reminder},
+    message::{Contents, Message, Query, Reminder, left_out},
     queries::Queries,
 };
 
 /// A receipt has the latest runs, and then as many more as reminders ask for, up to the most.
 const LATEST_RUNS: usize = 2;
-const MOST_RUNS: usize = 8;
-/// How far back a receiver with no subscriber must be whole to confirm a batch, and how far it fetches to reach the anchor.
-const WHOLE_FOR: u64 = 1024;
-/// How many batches one query makes it fetch.
+const MOST_RUNS: usize = 64;
+/// How far it fetches to reach the anchor, which spares the writer a look at the log. One of release 0.5.0 takes none.
+const TO_ANCHOR: u64 = 1024;
+/// How many batches it fetches at a time.
 const FETCH: usize = 256;
+/// Between records of what it has had. What came later is young enough to be fetched again after a restart.
+const RECORD_PAUSE: Duration = Duration::from_millis(200);
 
 /// What the receiver knows of its stream.
-pub struct Sight {
+pub struct Sight<'a> {
     /// The log.
     pub log: Extent,
     /// To the log and back.
     pub round_trip: Duration,
+    /// Its subscriptions.
+    pub handed: Vec<Handed<'a>>,
 }
 
 /// Answers queries.
@@ -49,10 +61,16 @@ pub struct Responder {
     me: Identity,
     stream: StreamId,
     queries: Queries,
+    /// Since it started, and with what its earlier runs had too.
+    since_start: Received,
     received: Received,
+    /// When it last gave a record of those, and whether more have come since.
+    recorded: (Time, bool),
+    readers: Readers,
+    /// The first number that the foremost subscriber has not had, if there is one.
     needed: Option<Seq>,
     /// What each consumer has acknowledged.
-    taken: BTreeMap<String, Receipt>,
+    taken: BTreeMap<String, Taken>,
     replies: Replies,
     session: Option<Session>,
     /// The batches that have come since it last looked for something to tell.
@@ -70,7 +88,10 @@ impl Responder {
             Default::default();
         Self {
             me: me.clone(),
+            readers: Readers::default(),
             needed: None,
+            since_start: Received::default(),
+            recorded: Default::default(),
             stream,
             queries,
             received,
@@ -86,21 +107,23 @@ impl Responder {
     /// Takes a batch that has been verified, and offered to the subscriptions. Returns its numbers, if it is new.
     pub fn arrived(&mut self, arrival: Arrival) -> Option<std::ops::Range<Seq>> {
         (self.arrivals, self.is_stirred) = (self.arrivals + 1, true);
-        self.received.insert(arrival)
+        self.recorded.1 |= self.received.insert(arrival).is_some();
+        self.since_start.insert(arrival)
     }
 
-    /// The first number that the log holds and the receiver has not had, or else one past the log's end.
+    /// The first number that the log holds and has not come since the start, or else one past the log's end.
     pub fn first_missing(&self, log: &Extent) -> Seq {
-        self.received.first_missing(log.oldest, log)
+        self.since_start.first_missing(log.oldest, log)
     }
 
-    /// Takes the first number that the foremost subscription still needs, if there is one. No receipt goes beyond that.
-    pub fn set_needed(&mut self, needed: Option<Seq>) {
+    /// Takes the subscriptions as they stand. No receipt goes beyond the foremost.
+    pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>) {
+        let needed = handed.map(|it| self.readers.reached(&it)).max();
         self.is_stirred |= std::mem::replace(&mut self.needed, needed) != needed;
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
-    pub fn pump(&mut self, sight: impl FnOnce() -> Sight, out: &mut Outbox) -> BTreeSet<Seq> {
+    pub fn pump<'a>(&mut self, sight: impl FnOnce() -> Sight<'a>, out: &mut Outbox) -> BTreeSet<Seq> {
         if self.deadline().is_none_or(|due| out.now < due) {
             return BTreeSet::new();
         }
@@ -119,6 +142,7 @@ impl Responder {
         let is_mine = |reminder: &&Reminder| reminder.who.iter().any(|ids| ids.contains(&self.me.node.0));
         let (sight, reminders) = (sight(), Vec::from_iter(query.reminders.iter().filter(is_mine)));
         let receipts = self.receipts(&query, &reminders, &sight);
+        let missing = self.missing(&query, &reminders, &sight);
         let reminders = if is_reminded { &reminders[..] } else { &[] };
         if let Some(session) = &mut self.session {
             self.replies.want(query.replies_from);
@@ -132,40 +156,46 @@ impl Responder {
             session.reminded(&round, reminders, &mut self.replies, out);
             session.tell(round, arrivals, &mut self.replies, out);
         }
-        self.missing(&query, reminders, &sight)
+        missing
     }
 
     /// The first number that must come before any later one counts.
     fn first_gap(&self, sight: &Sight) -> Seq {
-        let recent =
-            sight.log.next.saturating_sub(WHOLE_FOR).max(self.received.first().unwrap_or(sight.log.next));
-        self.needed.unwrap_or_else(|| self.received.first_missing(recent, &sight.log))
+        self.needed.unwrap_or_else(|| self.received.first_missing(0, &sight.log))
     }
 
     fn receipts(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> Contents {
-        let next = self.first_gap(sight);
-        let runs = self.received.runs_below(next).enumerate().filter(|(age, run)| {
-            *age < LATEST_RUNS
-                || reminders.iter().any(|it| it.seqs.start < run.seqs.end && run.seqs.start < it.seqs.end)
+        let (next, turn) = (self.first_gap(sight), query.number.1);
+        let had = match self.needed {
+            Some(_) => self.readers.had(&sight.handed),
+            None => RangeSet::from_iter(Some(0..next).filter(|all| !all.is_empty())),
+        };
+        let parts = self.received.runs_below(next).flat_map(|Run { seqs, history }| {
+            had.overlapping(seqs.clone()).rev().map(move |had| {
+                let Range { start, end } = seqs.start.max(had.start)..seqs.end.min(had.end);
+                (start..end, Run { seqs: start..seqs.end, history })
+            })
         });
-        let mut runs = Vec::from_iter(runs.map(|(_, run)| run).take(MOST_RUNS));
-        runs.reverse();
-        let taken = query
-            .consumers
-            .iter()
-            .filter_map(|name| Some((Some(name.clone()), self.taken.get(name)?.clone())));
-        Contents {
-            sealed: None,
-            receipts: [(None, Receipt { runs, next })].into_iter().chain(taken).collect(),
-            replies: Vec::new(),
+        let own = choose(parts, reminders, turn);
+        let mut receipts =
+            Vec::from_iter(own.map(|(seqs, run)| (None, Receipt { runs: vec![run], next: seqs.end })));
+        for (name, taken) in query.consumers.iter().filter_map(|name| self.taken.get_key_value(name)) {
+            let its = Vec::from_iter(
+                reminders.iter().copied().filter(|it| it.need.taken_by.as_ref() == Some(name)),
+            );
+            for (_, span) in choose(taken.spans().rev().map(|span| (span.seqs.clone(), span)), &its, turn) {
+                receipts
+                    .push((Some(if span.is_taken { name.clone() } else { left_out(name) }), span.receipt()));
+            }
         }
+        Contents { receipts, ..Contents::default() }
     }
 
     fn missing(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> BTreeSet<Seq> {
         let missing = |Reminder { seqs, .. }: &&Reminder| {
             let start =
                 if self.needed.is_some() { seqs.start } else { seqs.start.min(self.first_gap(sight)) };
-            let reach = if query.anchor.saturating_sub(seqs.end) <= WHOLE_FOR { query.anchor } else { 0 };
+            let reach = if query.anchor.saturating_sub(seqs.end) <= TO_ANCHOR { query.anchor } else { 0 };
             let end = seqs.end.max(reach).min(sight.log.next);
             // A subscription fetches what lies ahead of it by itself.
             let end = self.needed.map_or(end, |needed| end.min(needed));
@@ -182,6 +212,25 @@ impl Responder {
     }
 }
 
+/// Of runs that come latest first, those that a letter has room for. If reminders ask for more, each `turn` has others.
+fn choose<T>(
+    mut runs: impl Iterator<Item = (Range<Seq>, T)>,
+    reminders: &[&Reminder],
+    turn: u64,
+) -> std::vec::IntoIter<(Range<Seq>, T)> {
+    let mut chosen = Vec::from_iter(runs.by_ref().take(LATEST_RUNS));
+    let overdue = RangeSet::from_iter(reminders.iter().map(|it| it.seqs.clone()).filter(|it| !it.is_empty()));
+    let older = runs.take_while(|_| !overdue.is_empty());
+    let mut asked = Vec::from_iter(older.filter(|(seqs, _)| overdue.overlaps(seqs)));
+    if asked.len() > MOST_RUNS - LATEST_RUNS {
+        // Queries' numbers rise in even steps, which would keep to a few places.
+        let first = BuildHasherDefault::<DefaultHasher>::new().hash_one(turn) as usize % asked.len();
+        asked.rotate_left(first);
+    }
+    chosen.extend(asked.into_iter().take(MOST_RUNS - LATEST_RUNS));
+    chosen.into_iter()
+}
+
 impl Part for Responder {
     fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
         let Some(Message::Query(signed)) = Message::parse(bytes) else {
@@ -194,25 +243,26 @@ impl Part for Responder {
 
     fn request(&mut self, request: Request, out: &mut Outbox) -> Option<Request> {
         match request {
-            Request::Taken { consumer, receipt: Some(receipt) } => self.taken.insert(consumer, receipt),
-            Request::Taken { consumer, receipt: None } => self.taken.remove(&consumer),
+            Request::Taken { consumer, taken: Some(taken) } => _ = self.taken.insert(consumer, taken),
+            Request::Taken { consumer, taken: None } => _ = self.taken.remove(&consumer),
+            Request::Received(record) => self.received = Received::restore(&record),
+            Request::Read { ticket, next } => self.readers.set(ticket, next),
             Request::Reply { ticket, reply } => {
-                let answer = match self.replies.insert(reply) {
-                    Ok(()) => Answer::Replied(Ok(())),
-                    Err(Refusal::AnsweredBy(first)) => Answer::Replied(Err(format!(
-                        "consumer {first} has already answered that batch for this receiver"
-                    ))),
-                    Err(Refusal::Full) => Answer::Failed(
-                        "this receiver's replies come faster than its share of the mesh carries them".into(),
-                    ),
-                };
-                out.reply(api::Reply { ticket, answer });
+                out.reply(api::Reply { ticket, answer: self.replies.insert(reply) });
                 return None;
             }
             other => return Some(other),
         };
         self.is_stirred = true;
         None
+    }
+
+    /// It rides on the lane's other inputs.
+    fn take_record(&mut self, now: Time) -> Option<Bytes> {
+        (self.recorded.1 && now >= self.recorded.0 + RECORD_PAUSE).then(|| {
+            self.recorded = (now, false);
+            self.received.record()
+        })
     }
 
     fn link(&mut self, link: LinkId, up: bool) {

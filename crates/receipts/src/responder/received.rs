@@ -1,8 +1,9 @@
-//! The batches that a receiver has verified since it started, as runs.
+//! The batches that a receiver has verified, as runs.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use rankcast_wire::{Epoch, Extent, Generation, History, Seq, receipt::Run};
+use rankcast_wire::{Epoch, Extent, Generation, History, Seq, decode, encode, receipt::Run};
+use serde::{Deserialize, Serialize};
 
 /// Past this the lowest are forgotten, and fetched again if somebody asks.
 const MAX_RUNS: usize = 4096;
@@ -24,7 +25,7 @@ impl From<&Generation> for Arrival {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Chain {
     end: Seq,
     /// The history before its first batch.
@@ -39,6 +40,14 @@ struct Chain {
 pub(super) struct Received(BTreeMap<Seq, Chain>);
 
 impl Received {
+    pub fn record(&self) -> bytes::Bytes {
+        encode(&self.0)
+    }
+
+    pub fn restore(record: &[u8]) -> Self {
+        Self(decode(record).unwrap_or_default())
+    }
+
     /// Returns its numbers, if it is new.
     pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) -> Option<Range<Seq>> {
         let seqs = seq..run.end;
@@ -69,10 +78,6 @@ impl Received {
     /// The runs that start below `end`, the last first.
     pub fn runs_below(&self, end: Seq) -> impl Iterator<Item = Run> {
         self.0.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })
-    }
-
-    pub fn first(&self) -> Option<Seq> {
-        self.0.keys().next().copied()
     }
 
     /// The first number from `seq` on that the log holds and the receiver has not had, or else one past the log's end.

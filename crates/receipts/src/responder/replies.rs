@@ -5,26 +5,26 @@ use std::{
     ops::Range,
 };
 
-use rankcast_wire::{Seq, Time, receipt::Reply};
+use rangemap::RangeSet;
+use rankcast_wire::{
+    Seq, Time,
+    api::Answer,
+    receipt::{HELD_REPLY_BYTES, MAX_REPLIERS, Reply},
+};
 
 use super::retry::{Losses, Patience, Remedy};
 
-/// Each stream's: 2,000 of the largest, or 30,000 short ones. The oldest go first.
-const HELD_REPLY_BYTES: usize = 8 << 20;
+/// The runs of numbers whose replies have made way. Past this the lowest two are joined.
+const MAX_DROPPED: usize = 4096;
 
+/// One batch's.
+#[derive(Default)]
 struct Held {
-    reply: Reply,
+    /// One for each consumer, in the order in which they came.
+    replies: Vec<Reply>,
     /// When it last went to the present writer.
     sent: Option<Time>,
     losses: Losses,
-}
-
-/// Why a reply is not taken.
-pub(super) enum Refusal {
-    /// The oldest has yet to be sent.
-    Full,
-    /// This consumer was first.
-    AnsweredBy(String),
 }
 
 #[derive(Default)]
@@ -33,30 +33,56 @@ pub(super) struct Replies {
     /// Oldest first.
     order: VecDeque<Seq>,
     bytes: usize,
+    dropped: RangeSet<Seq>,
     /// The standing query's [`replies_from`](crate::message::Query::replies_from).
     wanted_from: Option<Seq>,
     due: BTreeSet<Seq>,
 }
 
 impl Replies {
-    /// The first reply to a batch stands, so a consumer that is handed it again changes nothing.
-    pub fn insert(&mut self, reply: Reply) -> Result<(), Refusal> {
-        if let Some(Held { reply: first, .. }) = self.held.get(&reply.seq) {
-            return if first.consumer == reply.consumer {
-                Ok(())
-            } else {
-                Err(Refusal::AnsweredBy(first.consumer.clone()))
-            };
-        }
-        while self.bytes + reply.weight() > HELD_REPLY_BYTES {
-            let oldest = self.order.pop_front_if(|oldest| !self.due.contains(oldest)).ok_or(Refusal::Full)?;
-            self.bytes -= self.held.remove(&oldest).map_or(0, |held| held.reply.weight());
+    /// A consumer's first reply to a batch stands, so one that is handed it again changes nothing. The first of all is the
+    /// receiver's answer, and any other goes only to a wait that names its consumer.
+    pub fn insert(&mut self, reply: Reply) -> Answer {
+        let known = self.held.get(&reply.seq).map_or(&[][..], |held| &held.replies);
+        let is_repeat = known.iter().any(|it| it.consumer == reply.consumer);
+        let is_surplus = !is_repeat && known.len() == MAX_REPLIERS;
+        let refusal = known.first().filter(|first| first.consumer != reply.consumer).map(|first| {
+            let fate = if is_surplus { "is dropped" } else { "goes only to a wait that names its consumer" };
+            format!(
+                "consumer {} has already answered that batch for this receiver, so this reply {fate}",
+                first.consumer
+            )
+        });
+        if is_repeat || is_surplus {
+            return Answer::Replied { is_new: false, refusal };
+        } else if self.make_room(reply.weight()).is_none() {
+            return Answer::Failed(
+                "this receiver's replies come faster than its share of the mesh carries them".into(),
+            );
+        } else if self.dropped.contains(&reply.seq) {
+            return Answer::Replied { is_new: false, refusal };
         }
         self.bytes += reply.weight();
-        self.order.push_back(reply.seq);
         self.due.extend(self.wanted_from.filter(|&from| from <= reply.seq).map(|_| reply.seq));
-        self.held.insert(reply.seq, Held { reply, sent: None, losses: Losses::default() });
-        Ok(())
+        let held = self.held.entry(reply.seq).or_default();
+        self.order.extend(held.replies.is_empty().then_some(reply.seq));
+        held.sent = None;
+        held.replies.reserve_exact(1);
+        held.replies.push(reply);
+        Answer::Replied { is_new: true, refusal }
+    }
+
+    /// Drops the oldest, and fails if one has yet to be sent.
+    fn make_room(&mut self, bytes: usize) -> Option<()> {
+        while self.bytes + bytes > HELD_REPLY_BYTES {
+            let oldest = self.order.pop_front_if(|oldest| !self.due.contains(oldest))?;
+            self.bytes -= self.held.remove(&oldest)?.replies.iter().map(Reply::weight).sum::<usize>();
+            self.dropped.extend(oldest.checked_add(1).map(|next| oldest..next));
+            let first = self.dropped.first().filter(|_| self.dropped.len() > MAX_DROPPED);
+            self.dropped
+                .extend(first.zip(self.dropped.iter().nth(1)).map(|(first, second)| first.end..second.start));
+        }
+        Some(())
     }
 
     /// Takes what the standing query asks for, if there is one.
@@ -85,7 +111,7 @@ impl Replies {
             let sent = held.sent.filter(|_| !self.due.contains(&seq));
             let remedy = sent.map_or(Remedy::Wait, |sent| held.losses.reminded(sent, patience, now));
             self.due.extend((remedy >= Remedy::Repeat).then_some(seq));
-            hidden.extend((remedy == Remedy::Appeal).then(|| held.reply.clone()));
+            hidden.extend(held.replies.iter().filter(|_| remedy == Remedy::Appeal).cloned());
         }
         hidden
     }
@@ -101,8 +127,8 @@ impl Replies {
             && let Some(held) = self.due.pop_first().and_then(|seq| self.held.get_mut(&seq))
         {
             repeats |= held.sent.replace(now).is_some();
-            bytes += held.reply.weight();
-            replies.push(held.reply.clone());
+            bytes += held.replies.iter().map(Reply::weight).sum::<usize>();
+            replies.extend_from_slice(&held.replies);
         }
         (replies, repeats)
     }
@@ -116,16 +142,29 @@ mod tests {
         Reply { seq, consumer: consumer.into(), payload: vec![0; 4096].into() }
     }
 
+    fn is_held(answer: Answer) -> bool {
+        matches!(answer, Answer::Replied { is_new: true, refusal: None })
+    }
+
+    #[test]
+    fn no_second_reply_takes_the_place_of_one_that_has_made_way() {
+        let mut replies = Replies::default();
+        assert!((1..3000).all(|seq| is_held(replies.insert(reply(seq, "c")))));
+        ["c", "another"].into_iter().for_each(|consumer| drop(replies.insert(reply(1, consumer))));
+        replies.want(Some(1));
+        assert!(replies.take_due(usize::MAX, Time(0)).0.iter().all(|reply| reply.seq > 1));
+    }
+
     #[test]
     fn a_full_store_pushes_back_and_drops_no_reply_that_is_awaited_and_unsent() {
         let mut replies = Replies::default();
         replies.want(Some(1));
-        let next = (1..).find(|&seq| replies.insert(reply(seq, "c")).is_err()).unwrap();
+        let next = (1..).find(|&seq| matches!(replies.insert(reply(seq, "c")), Answer::Failed(_))).unwrap();
         assert!((1900..2100).contains(&next));
         assert_eq!(replies.take_due(1, Time(0)), (vec![reply(1, "c")], false));
-        assert!(replies.insert(reply(next, "c")).is_ok());
+        assert!(is_held(replies.insert(reply(next, "c"))));
         replies.want(None);
-        assert!((next + 1..3 * next).all(|seq| replies.insert(reply(seq, "c")).is_ok()));
+        assert!((next + 1..3 * next).all(|seq| is_held(replies.insert(reply(seq, "c")))));
         assert!(replies.bytes <= HELD_REPLY_BYTES);
     }
 }

@@ -1,6 +1,7 @@
 //! A source's part.
 
 mod addresses;
+mod claims;
 mod commits;
 mod keys;
 mod replies;
@@ -13,11 +14,12 @@ use std::{
 };
 
 use addresses::Addresses;
+use claims::{Claim, Claims};
 use commits::Commits;
 use keys::Keys;
 use rankcast_topology::{Format, LinkId, Mesh, NodeId, StreamId, Verified};
 use rankcast_wire::{
-    Addressees, Counter, Epoch, Extent, Flight, History, Identity, Outbox, Seq, Time,
+    Addressees, Batch, Counter, Epoch, Extent, Flight, History, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
     earliest,
     receipt::{NEEDS_FORMAT_5, Wait},
@@ -67,6 +69,7 @@ struct Term {
     epoch: Epoch,
     voids: Vec<Range<Seq>>,
     commits: Commits,
+    claims: Claims,
     addresses: Addresses,
     /// The waits that have not begun, as their batches' addressees are not known yet. Each has the time when it came.
     pending: Vec<(Ticket, Wait, Time)>,
@@ -109,6 +112,7 @@ impl Tally {
                 epoch,
                 voids: extent.voids,
                 commits,
+                claims: Claims::default(),
                 addresses,
                 pending,
                 waits,
@@ -130,12 +134,27 @@ impl Tally {
         term.commits.push(header.seqs().end, header.lineage.unwrap_or_default().after, now);
     }
 
-    /// Does what is due. `look_up` gives an older batch's addressees, or else begins to fetch that batch.
-    pub fn pump(&mut self, look_up: impl FnMut(Seq, &mut Outbox) -> Option<Addressees>, out: &mut Outbox) {
+    /// Does what is due. `look_up` gives an older batch, or else begins to fetch it.
+    pub fn pump(
+        &mut self,
+        has_expired: impl Fn(Seq) -> bool,
+        mut look_up: impl FnMut(Seq, &mut Outbox) -> Option<Batch>,
+        out: &mut Outbox,
+    ) {
         self.forwarder.pump(out);
         self.keys.work_ahead(&self.me, self.stream, out.now);
         let Some(term) = &mut self.term else { return };
-        term.begin_waits(&self.me.mesh, look_up, out);
+        term.begin_waits(
+            &self.me.mesh,
+            has_expired,
+            |seq, out| Some(look_up(seq, out)?.info().to.clone()),
+            out,
+        );
+        let now = out.now;
+        for Claim { from, name, seqs, .. } in term.claims.check(|seq| Some(look_up(seq, out)?.history()), now)
+        {
+            term.waits.confirm(from, &name, seqs, out);
+        }
         if term.review.is_some_and(|due| due <= out.now)
             && let Some(query) = term.review(&self.me, self.stream, out)
         {
@@ -164,11 +183,13 @@ impl Term {
     fn begin_waits(
         &mut self,
         mesh: &Mesh,
+        has_expired: impl Fn(Seq) -> bool,
         mut look_up: impl FnMut(Seq, &mut Outbox) -> Option<Addressees>,
         out: &mut Outbox,
     ) {
         for (ticket, wait, came) in std::mem::take(&mut self.pending) {
-            let answer = match self.addresses.get(wait.seq).or_else(|| look_up(wait.seq, out)) {
+            let told = || wait.sent_to.clone().filter(|_| has_expired(wait.seq));
+            let answer = match self.addresses.get(wait.seq).or_else(told).or_else(|| look_up(wait.seq, out)) {
                 Some(to) => match wait.for_batch_to(&to, mesh) {
                     Ok(wait) => self.begin(ticket, wait, came, out),
                     Err(refusal) => Some(Answer::Waited(Err(refusal))),
@@ -213,8 +234,18 @@ impl Term {
         out: &mut Outbox,
     ) {
         for (name, receipt) in &contents.receipts {
-            for run in receipt.runs.iter().filter(|run| self.commits.vouches_for(run)) {
-                self.waits.confirm(from, name, run.seqs.start..run.seqs.end.min(receipt.next), out);
+            if !self.waits.knows(name) {
+                continue;
+            }
+            for run in receipt.runs.iter().filter(|run| run.history != 0 && !run.seqs.is_empty()) {
+                let (seqs, last) = (run.seqs.start..run.seqs.end.min(receipt.next), run.seqs.end - 1);
+                let looked_up = self.claims.history(last);
+                if self.commits.vouches_for(run) || looked_up == Some(run.history) {
+                    self.waits.confirm(from, name, seqs, out);
+                } else if last < self.commits.anchor() && looked_up.is_none() && self.waits.is_any_for(&seqs)
+                {
+                    self.claims.add(last, Claim { from, name: name.clone(), seqs, history: run.history });
+                }
             }
         }
         let opened = contents.sealed.as_ref().and_then(|sealed| key?.decrypt(sealed)).unwrap_or_default();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use rankcast_topology::NodeId;
 use rankcast_wire::{
     Seq,
-    receipt::{MAX_REPLY_BYTES, Reply},
+    receipt::{MAX_REPLIERS, MAX_REPLY_BYTES, Reply},
 };
 
 /// Receivers share this equally, so that none displaces another's. A reminder brings back what has gone.
@@ -16,29 +16,35 @@ pub(super) struct Replies(HashMap<NodeId, Latest>);
 
 #[derive(Default)]
 struct Latest {
-    replies: BTreeMap<Seq, Reply>,
+    replies: BTreeMap<Seq, Vec<Reply>>,
     /// Oldest first.
     order: VecDeque<Seq>,
     bytes: usize,
 }
 
 impl Replies {
-    /// The first reply to a batch stands.
+    /// Each consumer's first reply to a batch stands. A batch's replies come and go together, so its first is known.
     pub fn insert(&mut self, from: NodeId, reply: Reply, receivers: u64) {
-        let (latest, share) =
-            (self.0.entry(from).or_default(), (BYTES / receivers as usize).max(2 * MAX_REPLY_BYTES));
-        if latest.replies.contains_key(&reply.seq) {
+        let share = (BYTES / receivers as usize).max(2 * MAX_REPLY_BYTES);
+        let (latest, seq) = (self.0.entry(from).or_default(), reply.seq);
+        let known = latest.replies.entry(seq).or_insert_with(|| Vec::with_capacity(1));
+        if known.len() == MAX_REPLIERS || known.iter().any(|it| it.consumer == reply.consumer) {
             return;
         }
+        latest.order.extend(known.is_empty().then_some(seq));
         latest.bytes += reply.weight();
-        while let Some(oldest) = latest.order.pop_front_if(|_| latest.bytes > share) {
-            latest.bytes -= latest.replies.remove(&oldest).map_or(0, |reply| reply.weight());
+        known.push(reply);
+        while latest.bytes > share
+            && latest.order.len() > 1
+            && let Some(oldest) = latest.order.pop_front().and_then(|oldest| latest.replies.remove(&oldest))
+        {
+            latest.bytes -= oldest.iter().map(Reply::weight).sum::<usize>();
         }
-        latest.order.push_back(reply.seq);
-        latest.replies.insert(reply.seq, reply);
     }
 
-    pub fn get(&self, from: NodeId, seq: Seq) -> Option<&Reply> {
-        self.0.get(&from)?.replies.get(&seq)
+    /// This consumer's reply, or with none, the receiver's first.
+    pub fn get(&self, from: NodeId, seq: Seq, consumer: Option<&str>) -> Option<&Reply> {
+        let mut replies = self.0.get(&from)?.replies.get(&seq)?.iter();
+        replies.find(|reply| consumer.is_none_or(|name| name == reply.consumer))
     }
 }

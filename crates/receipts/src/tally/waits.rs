@@ -15,9 +15,10 @@ use rankcast_wire::{
 };
 
 use super::replies::Replies;
-use crate::message::{Need, Reminder};
+use crate::message::{LEFT_OUT, Need, Reminder, left_out};
 
-/// What is kept of one receiver's receipts under one name. A reminder brings back what is forgotten.
+/// What is kept of one receiver's receipts under one name, beside those that are waited for. A
+/// reminder brings back what is forgotten.
 const MAX_RUNS: usize = 16;
 /// The ranges of numbers and of ids in one query's reminders: about 10 KB, and 100 at worst.
 const MAX_RANGES: usize = 1024;
@@ -64,14 +65,16 @@ impl Waits {
         until: Time,
         out: &mut Outbox,
     ) {
-        // A reply needs the receiver's own receipt, whoever else's it needs.
+        // Letters bring the receivers' own receipts whatever is waited for, and do not repeat them.
         self.confirmed.entry(None).or_default();
-        let confirmed = self.confirmed.entry(need.taken_by.clone()).or_default();
+        for name in need.taken_by.iter().flat_map(|name| [name.clone(), left_out(name)]) {
+            self.confirmed.entry(Some(name)).or_default();
+        }
         let lacking = FixedBitSet::from_iter(who.iter().rev().map(|node| node.0 as usize));
         let mut open =
             Open { need, left: lacking.count_ones(..), lacking, replies: Vec::new(), reply_bytes: 0, until };
-        for &node in who.iter().take_while(|_| seq < confirmed.end) {
-            if confirmed.has(node, seq) {
+        for confirmed in counting(&self.confirmed, &open.need).filter(|it| seq < it.end) {
+            for &node in who.iter().filter(|&&node| confirmed.has(node, seq)) {
                 open.count(node, seq, &self.replies);
             }
         }
@@ -86,15 +89,24 @@ impl Waits {
     /// Takes a reply from one of so many receivers.
     pub fn reply(&mut self, node: NodeId, reply: receipt::Reply, receivers: u64, out: &mut Outbox) {
         let (seq, mut done) = (reply.seq, Vec::new());
-        let has = |name: &Option<String>| self.confirmed.get(name).is_some_and(|it| it.has(node, seq));
-        if !(reply.is_valid() && has(&None)) {
+        let has = |need: &Need| counting(&self.confirmed, need).any(|it| it.has(node, seq));
+        if !reply.is_valid() {
             return;
         }
         self.replies.insert(node, reply, receivers);
         for (&key, open) in self.open.range_mut((seq, 0)..=(seq, Ticket::MAX)) {
-            done.extend((has(&open.need.taken_by) && open.count(node, seq, &self.replies)).then_some(key));
+            done.extend((has(&open.need) && open.count(node, seq, &self.replies)).then_some(key));
         }
         done.into_iter().for_each(|key| self.finish(key, out));
+    }
+
+    /// Whether any wait has been for receipts under this name.
+    pub fn knows(&self, name: &Option<String>) -> bool {
+        self.confirmed.contains_key(name)
+    }
+
+    pub fn is_any_for(&self, seqs: &Range<Seq>) -> bool {
+        self.open.range((seqs.start, 0)..).next().is_some_and(|((seq, _), _)| *seq < seqs.end)
     }
 
     /// The first batch whose replies are waited for.
@@ -112,16 +124,18 @@ impl Waits {
         let (known, mut done) = (confirmed.by.entry(node).or_default(), Vec::new());
         for new in known.gaps(&seqs) {
             for (&key, open) in self.open.range_mut((new.start, 0)..(new.end, 0)) {
+                let counted = name.as_deref().map(|it| if open.need.reply { consumer(it) } else { it });
                 done.extend(
-                    (open.need.taken_by == *name && open.count(node, key.0, &self.replies)).then_some(key),
+                    (open.need.taken_by.as_deref() == counted && open.count(node, key.0, &self.replies))
+                        .then_some(key),
                 );
             }
         }
         confirmed.end = confirmed.end.max(seqs.end);
         known.insert(seqs);
-        if let Some(lowest) = known.first().filter(|_| known.len() > MAX_RUNS) {
-            known.remove(lowest.clone());
-        }
+        let is_idle = |seqs: &&Range<Seq>| self.open.range((seqs.start, 0)..(seqs.end, 0)).next().is_none();
+        let excess = known.iter().take(known.len().saturating_sub(MAX_RUNS));
+        Vec::from_iter(excess.filter(is_idle).cloned()).into_iter().for_each(|seqs| known.remove(seqs));
         done.into_iter().for_each(|key| self.finish(key, out));
     }
 
@@ -136,8 +150,13 @@ impl Waits {
     fn finish(&mut self, (seq, ticket): (Seq, Ticket), out: &mut Outbox) {
         let Some(open) = self.open.remove(&(seq, ticket)) else { return };
         self.timeouts.remove(&(open.until, seq, ticket));
-        let lacking = open.lacking.ones().map(|id| NodeId(id as u32)).collect();
-        out.reply(Reply { ticket, answer: Answer::Waited(Ok(Waited { lacking, replies: open.replies })) });
+        let lacking = Vec::from_iter(open.lacking.ones().map(|id| NodeId(id as u32)));
+        let name = open.need.taken_by.filter(|_| !open.need.reply);
+        let refusals = name.and_then(|name| self.confirmed.get(&Some(left_out(&name))));
+        let left_out =
+            lacking.iter().copied().filter(|&node| refusals.is_some_and(|it| it.has(node, seq))).collect();
+        let waited = Waited { lacking, left_out, replies: open.replies };
+        out.reply(Reply { ticket, answer: Answer::Waited(Ok(waited)) });
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
@@ -152,7 +171,8 @@ impl Waits {
 
     /// Forgets the receipts of the consumers that queries no longer name.
     pub fn retain_consumers(&mut self, named: &[String]) {
-        self.confirmed.retain(|name, _| name.as_ref().is_none_or(|name| named.contains(name)));
+        self.confirmed
+            .retain(|name, _| name.as_ref().is_none_or(|name| named.iter().any(|it| it == consumer(name))));
     }
 
     /// The reminders for the waits that are overdue. If they are too many, each `turn` has others.
@@ -194,6 +214,21 @@ impl Waits {
     }
 }
 
+/// The consumer that a receipt's name stands for.
+fn consumer(name: &str) -> &str {
+    name.trim_start_matches(LEFT_OUT)
+}
+
+/// The receipts that meet a need. A consumer may answer a batch that it leaves out, to say why.
+fn counting<'a>(
+    confirmed: &'a BTreeMap<Option<String>, Confirmed>,
+    need: &Need,
+) -> impl Iterator<Item = &'a Confirmed> + use<'a> {
+    let refusals =
+        need.taken_by.as_deref().filter(|_| need.reply).and_then(|it| confirmed.get(&Some(left_out(it))));
+    confirmed.get(&need.taken_by).into_iter().chain(refusals)
+}
+
 impl Confirmed {
     fn has(&self, node: NodeId, seq: Seq) -> bool {
         self.by.get(&node).is_some_and(|seqs| seqs.contains(&seq))
@@ -206,7 +241,7 @@ impl Open {
         if self.is_over() || !self.lacking.contains(node.0 as usize) {
             return false;
         } else if self.need.reply {
-            let Some(reply) = replies.get(node, seq) else { return false };
+            let Some(reply) = replies.get(node, seq, self.need.taken_by.as_deref()) else { return false };
             self.reply_bytes += reply.weight();
             self.replies.push((node, reply.clone()));
         }

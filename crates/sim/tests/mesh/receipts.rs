@@ -1,6 +1,12 @@
 //! Receipts: nobody can forge one, or hide one while another way exists.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_protocol::{Input, Machine, Output};
@@ -25,6 +31,8 @@ pub fn wait_for(rig: &Rig, seq: Seq, who: &[&str]) -> Wait {
         seq,
         who: who.iter().map(|name| rig.id(name)).collect(),
         is_for_all: false,
+        beside_all: [].into(),
+        sent_to: None,
         taken_by: None,
         replies: false,
         timeout: Duration::from_secs(3),
@@ -184,4 +192,55 @@ fn receipts_go_on_when_a_source_and_a_receiver_change_their_keys() {
         rig.load(200);
         confirms_within(&mut rig, "s", if name == "x" { 20 } else { 30 }, 500);
     }
+}
+
+#[test]
+fn a_receiver_with_no_subscriber_confirms_nothing_beyond_a_batch_that_it_lacks() {
+    let is_deaf = Arc::new(AtomicBool::new(true));
+    let deaf = is_deaf.clone();
+    let mut rig = rig_with(&two_paths(), &["x"], move |honest, _, _| {
+        let is_deaf = deaf.clone();
+        tampered(honest, move |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            if !(matches!(input, Input::Message { topic: Topic::Repair, .. }) && is_deaf.load(SeqCst)) {
+                lane.handle(input, out);
+            }
+        })
+    });
+    rig.world.kill(rig.id("x"));
+    rig.load(400);
+    rig.wait(5000);
+    rig.world.start(rig.id("x"));
+    rig.wait(5000);
+    rig.load(400);
+    let wait = wait_for(&rig, 40, &["x"]);
+    assert_eq!(ask(&mut rig, "s", wait).0.lacking, [rig.id("x")]);
+    is_deaf.store(false, SeqCst);
+    confirms_within(&mut rig, "s", 40, 3000);
+}
+
+#[test]
+fn an_expired_batch_is_confirmed_by_a_restarted_receiver_to_a_new_writer() {
+    let mut sample = two_paths().standby("t", &["a", "b"]);
+    sample.draft.streams[0].keep_s = Some(0);
+    let disk = Arc::new(std::sync::Mutex::new(None));
+    let mut rig = rig_with(&sample, &["x"], move |honest, _, lane| {
+        let (disk, mut found) = (disk.clone(), disk.lock().unwrap().clone().filter(|_| lane == STREAM));
+        tampered(honest, move |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            if let Some(record) = found.take() {
+                lane.handle(Input::Request(Request::Received(record)), out);
+            }
+            lane.handle(input, out);
+            if let Some(record) = out.received.take() {
+                *disk.lock().unwrap() = Some(record);
+            }
+        })
+    });
+    rig.load(400);
+    rig.wait(70_000);
+    [rig.id("s"), rig.id("x")].into_iter().for_each(|node| rig.world.kill(node));
+    rig.world.start(rig.id("x"));
+    rig.world.request(rig.id("t"), STREAM, Request::Takeover { ticket: 0 });
+    rig.wait(2000);
+    let wait = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
+    assert_eq!(ask(&mut rig, "t", wait).0.lacking, []);
 }

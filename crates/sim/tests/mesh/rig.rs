@@ -150,7 +150,7 @@ impl Rig {
                     | Answer::History(_)
                     | Answer::Lease(_)
                     | Answer::Ties(_)
-                    | Answer::Replied(_)
+                    | Answer::Replied { .. }
                     | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
                 },

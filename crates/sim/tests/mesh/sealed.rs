@@ -220,6 +220,10 @@ fn a_receiver_confirms_a_batch_only_once_it_has_the_key_even_if_nobody_reads() {
         assert_eq!([10, 11, 20].map(|seq| confirms(&mut rig, seq)), [true, false, false]);
         is_deaf.store(false, Relaxed);
         rig.wait(15_000);
+        if has_stalled_subscriber {
+            assert!(!confirms(&mut rig, 11), "its subscriber does not have the batch");
+            rig.world.request(rig.id("x"), STREAM, Request::Credit { ticket: 0, credit: 10 });
+        }
         assert!(confirms(&mut rig, 11) && confirms(&mut rig, 20));
     }
 }

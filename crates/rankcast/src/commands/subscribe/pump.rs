@@ -134,6 +134,9 @@ impl<'a> Pump<'a> {
         let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_));
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
         let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
+        if let Kind::Batch(batch) = &event.kind {
+            batch.set_taken(is_wanted);
+        }
         // A crash before the first save would let `--from now` skip all until the restart.
         if let (Kind::Begin(position), Some(file)) = (&event.kind, &mut self.file) {
             file.set(position.clone());

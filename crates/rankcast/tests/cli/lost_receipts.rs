@@ -1,0 +1,68 @@
+//! True receipts and replies outlast takeovers and restarts.
+
+use rankcast_client::Wait;
+
+use crate::{
+    grid::{Grid, eventually},
+    taken::{breakers, confirmer, has, next_batch, took},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_writer_confirms_runs_that_ended_before_it_and_before_a_restart_of_the_log() {
+    let grid = Grid::running();
+    grid.publish("a");
+    grid.ok("subscribe receiver-1 --consumer breakers --exec true --count 1");
+    grid.publish("b");
+    grid.ok("log restart north --yes --wait 0s --via monitor");
+    eventually("the new era", || grid.run("publish source-1", b"c").out.len() > 20);
+    grid.ok("takeover standby-1");
+    for wait in [took(), has()] {
+        assert_eq!(confirmer(&grid).wait(1, &wait).await, Ok(()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_was_in_hand_while_its_receiver_restarted_is_taken_and_keeps_its_first_reply() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    let mut consumer = breakers(&grid, ["receiver-1"]);
+    next_batch(&mut consumer).await;
+    consumer.reply("north", 1, "first".into()).await.unwrap();
+    eventually("the reply's write", || {
+        grid.path("receiver-1/consumers.replies-0").metadata().is_ok_and(|it| it.len() > 0)
+    });
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    consumer.reply("north", 1, "second".into()).await.unwrap();
+    consumer.ack().unwrap();
+    assert_eq!(confirmer(&grid).replies(1, &has()).await.unwrap()[0].payload, "first");
+    assert_eq!(confirmer(&grid).wait(1, &took()).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_that_names_a_consumer_gets_its_reply_though_another_was_first() {
+    let grid = Grid::running();
+    grid.publish("a");
+    for name in ["archive", "breakers"] {
+        grid.ok(&format!("subscribe receiver-1 --consumer {name} --exec cat --reply --count 1"));
+    }
+    let replier = async |wait: Wait| confirmer(&grid).replies(1, &wait).await.unwrap().remove(0).consumer;
+    assert_eq!([replier(took()).await, replier(has()).await], ["breakers", "archive"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_batch_is_accounted_for_though_hundreds_of_gaps_in_the_consumers_taking_follow_it() {
+    let grid = Grid::running();
+    grid.publish(&["x"; 400].join(" "));
+    let mut consumer = breakers(&grid, ["receiver-1"]);
+    for seq in 1..=400 {
+        next_batch(&mut consumer).await.set_taken(seq % 2 == 0);
+    }
+    consumer.ack().unwrap();
+    let (confirmer, wait) = (confirmer(&grid), took());
+    let waits = futures_util::future::join_all((1..=400).map(|seq| confirmer.wait(seq, &wait))).await;
+    for (seq, waited) in (1..).zip(waits) {
+        let is_left_out = matches!(waited, Err(rankcast_client::Unconfirmed::LeftOut { .. }));
+        assert!(if seq % 2 == 0 { waited.is_ok() } else { is_left_out }, "{seq}: {waited:?}");
+    }
+}
