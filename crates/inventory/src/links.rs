@@ -90,11 +90,16 @@ fn update(link: &mut Link, row: Row<'_>) -> Result<(), FileError> {
     })?;
     row.update("delay_ms", number, |delay| link.delay_ms = delay.unwrap_or(usual.delay_ms))?;
     row.update("metered", yes_or_no, |metered| link.metered = metered.unwrap_or(usual.metered))?;
-    row.update("loss", share, |loss| link.loss = loss.unwrap_or(usual.loss))
+    row.update("loss", |cell| share(cell, row.heading("loss")), |loss| link.loss = loss.unwrap_or(usual.loss))
 }
 
-fn share(cell: &str) -> Result<f64, &'static str> {
-    cell.strip_suffix('%').map_or_else(|| number(cell), |percent| Ok(number(percent.trim_end())? / 100.0))
+/// A sign after the number gives its unit, or else one in the heading does.
+fn share(cell: &str, heading: &str) -> Result<f64, &'static str> {
+    const UNITS: [(char, f64); 2] = [('%', 100.0), ('‰', 1000.0)];
+    let own = UNITS.into_iter().find_map(|(sign, whole)| Some((cell.strip_suffix(sign)?.trim_end(), whole)));
+    let headed = UNITS.into_iter().find_map(|(sign, whole)| heading.contains(sign).then_some((cell, whole)));
+    let (digits, whole) = own.or(headed).unwrap_or((cell, 1.0));
+    Ok(number(digits)? / whole)
 }
 
 fn yes_or_no(cell: &str) -> Result<bool, &'static str> {

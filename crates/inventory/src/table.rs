@@ -24,6 +24,7 @@ pub struct Table {
     /// The headings that match no column.
     pub unread: Vec<String>,
     places: Vec<(&'static str, usize)>,
+    header: StringRecord,
     rows: Vec<(usize, StringRecord)>,
 }
 
@@ -74,8 +75,8 @@ impl Table {
 
         let mut rows = Vec::from_iter(records(&text.text, separator).skip_while(|&(number, _)| number <= at));
         let is_a_row = |line: &str| line.split(char::from(separator)).count() >= header.len();
-        for (number, row) in &rows {
-            if row.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
+        for (number, row) in [&(at, header.clone())].into_iter().chain(&rows) {
+            if has_open_quote(&text.text, row) || row.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
                 return Err(fail(Some(*number), "a quote is not closed, and takes in the next rows".into()));
             } else if row.iter().skip(header.len()).any(|cell| !cell.trim().is_empty()) {
                 let separator = char::from(separator);
@@ -90,7 +91,7 @@ impl Table {
         if rows.is_empty() {
             return Err(fail(Some(at), "no row follows the header".into()));
         }
-        Ok(Self { file: text.file.clone(), unread, places, rows })
+        Ok(Self { file: text.file.clone(), unread, places, header, rows })
     }
 
     /// Its rows, of which it has at least one.
@@ -107,8 +108,16 @@ impl<'a> Row<'a> {
 
     /// A cell, if the table has that column.
     pub fn cell(&self, column: &str) -> Option<&'a str> {
-        let &(_, place) = self.table.places.iter().find(|(name, _)| *name == column)?;
-        Some(self.cells.get(place).unwrap_or_default().trim())
+        Some(self.cells.get(self.place(column)?).unwrap_or_default().trim())
+    }
+
+    /// A column's heading as it is written, which may give a unit by a sign.
+    pub(crate) fn heading(&self, column: &str) -> &'a str {
+        self.place(column).map_or("", |place| &self.table.header[place])
+    }
+
+    fn place(&self, column: &str) -> Option<usize> {
+        self.table.places.iter().find(|(name, _)| *name == column).map(|&(_, place)| place)
     }
 
     /// A cell that is not empty.
@@ -158,6 +167,13 @@ pub(crate) fn names(cell: &str) -> Vec<String> {
 fn heads(heading: &str, column: &str) -> bool {
     let letters = |text: &str| String::from_iter(text.to_lowercase().chars().filter(|c| c.is_alphanumeric()));
     letters(heading).trim_end_matches('s') == letters(column).trim_end_matches('s')
+}
+
+/// Whether a cell runs over several lines, and its quote is not closed where it ends. The reader lets that pass.
+fn has_open_quote(text: &str, row: &StringRecord) -> bool {
+    let rest = text.get(row.position().map_or(0, |position| position.byte() as usize)..).unwrap_or(text);
+    let is_quoted = |cell: &str| rest.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+    row.iter().any(|cell| cell.trim_end().contains('\n') && !is_quoted(cell) && !is_quoted(cell.trim_end()))
 }
 
 /// The rows that are not empty, each with its number.

@@ -102,3 +102,40 @@ fn an_import_changes_only_what_the_tables_say_anew() {
     expected.links[1..].rotate_left(1);
     assert_eq!(text::parse(&text("topology", &again(&nodes, &links))), Ok(expected));
 }
+
+#[test]
+fn a_sign_in_the_heading_is_the_unit_of_loss() {
+    for (heading, cell) in [("loss", "0.005"), ("Loss (%)", "0.5"), ("Loss (%)", "0.5 %"), ("loss [‰]", "5")]
+    {
+        let draft = import(NODES, &format!("from,to,{heading}\ns,r,{cell}\nx,r")).unwrap();
+        assert_eq!(draft.links[0].loss, 0.005, "{heading}");
+    }
+}
+
+#[test]
+fn an_open_quote_is_refused_however_short_the_next_rows_are() {
+    for rest in ["k1,r", "k1,r\nk2,r,\"new\"\n"] {
+        let refusal = import(NODES, &format!("from,to,note,more\ns,r\nx,r,\"old\n{rest}")).unwrap_err();
+        assert!(refusal.starts_with("links:3: a quote is not closed"), "{refusal}");
+    }
+}
+
+#[test]
+fn comments_within_a_list_stay_through_changes_removals_and_additions() {
+    let before = import(NODES, LINKS).unwrap();
+    let mut document: toml_edit::DocumentMut = before.to_toml().parse().unwrap();
+    let links = document.remove("link").unwrap().into_array_of_tables().unwrap().into_array();
+    let lines =
+        links.iter().zip(0..).map(|(link, at)| format!("  # above {at}.\n  {link}, # beside {at}.\n"));
+    let written = format!("link = [\n{}]\n{document}", String::from_iter(lines));
+    assert_eq!(rewrite(&written, &before, &before).unwrap(), written);
+
+    let links = LINKS.replace("x,", "y,").replace("0.5", "0.7");
+    let mut after = import_over(&before, &NODES.replace("x,", "y,"), &links).unwrap();
+    let rewritten = rewrite(&written, &before, &after).unwrap();
+    let comments =
+        |text: &str| Vec::from_iter(text.lines().filter_map(|line| Some(line.split_once('#')?.1.to_owned())));
+    assert_eq!(comments(&rewritten), comments(&written));
+    after.links[1..].rotate_left(1);
+    assert_eq!(text::parse(&text("topology", &rewritten)), Ok(after));
+}

@@ -1,0 +1,13 @@
+# A stray quote drops rows
+
+Found by a tester (a model) of the operator's tools, with 0.5.0.
+
+**How it showed.** An unclosed quote took in the next rows, and their links were left out.
+
+**Cause.** The check guessed from the number of separators, which short rows lack.
+
+**Fix.** A cell of several lines must also stand between quotes in the file.
+
+**Cost.** None.
+
+**Test.** `an_open_quote_is_refused_however_short_the_next_rows_are`.
