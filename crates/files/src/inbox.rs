@@ -2,9 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -14,6 +15,8 @@ use crate::{Piece, Transfer};
 const DRAFT: &str = ".rankcast-draft-";
 /// No log keeps a batch for longer, so a draft that has not grown in this time never will.
 const ABANDONED: Duration = Duration::from_secs(86_400);
+/// Senders take turns at a source, so one that is alive has a piece among so many.
+const MISSED_TURNS: u64 = 64;
 
 /// That a file is in place and on the disk, or else why not.
 pub type Verdict = Result<(), String>;
@@ -24,6 +27,9 @@ pub struct Inbox {
     unsynced: BTreeSet<PathBuf>,
     /// The drafts that were given up for lack of room, until their verdicts.
     unfitting: BTreeMap<PathBuf, io::Error>,
+    /// How many pieces this run has taken, and between which of those each draft has grown.
+    pieces: u64,
+    growth: BTreeMap<PathBuf, Range<u64>>,
 }
 
 impl Inbox {
@@ -33,26 +39,50 @@ impl Inbox {
         let new = folder.ancestors().take_while(|folder| !folder.exists()).count();
         fs::create_dir_all(&folder)?;
         folder.ancestors().skip(1).take(new).try_for_each(sync)?;
-        Ok(Self { folder, unsynced: BTreeSet::new(), unfitting: BTreeMap::new() })
+        let (unsynced, unfitting, pieces, growth) = Default::default();
+        Ok(Self { folder, unsynced, unfitting, pieces, growth })
     }
 
     /// Takes pieces in the stream's order, and any again since the last [`sync`](Self::sync). A file's last gives its verdict.
-    pub fn take(&mut self, Piece { transfer, offset, bytes }: &Piece) -> io::Result<Option<Verdict>> {
+    /// An error is the whole folder's: what concerns one file is a verdict, or every later start would end at that file too.
+    pub fn take(&mut self, piece: &Piece) -> io::Result<Option<Verdict>> {
+        let Piece { transfer, offset, bytes } = piece;
         let draft = self.folder.join(DRAFT.to_owned() + &hex::encode(transfer.id));
+        let is_abandoned = |draft: &Path| {
+            let changed = draft.metadata().and_then(|draft| draft.modified());
+            changed.is_ok_and(|changed| changed.elapsed().is_ok_and(|idle| idle > ABANDONED))
+        };
         if *offset == 0 {
-            self.sweep()?;
+            self.sweep(|draft, _| is_abandoned(draft))?;
         }
-        // With no draft, its start was missed or it is finished already. A hole is left to the hash.
-        let file = File::options().write(true).create(*offset == 0).truncate(false).open(&draft);
-        match if_present(file.and_then(|file| file.write_all_at(bytes, *offset))) {
-            // To fail would leave the disk full, and every later start would meet the same piece.
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+        self.pieces += 1;
+        let growth = self.growth.entry(draft.clone()).or_insert(self.pieces..0);
+        growth.end = self.pieces;
+        let (began, mut written) = (growth.start, self.write(piece, &draft));
+        // Nothing tells of a sender's end. Its draft gives way once it has lain still while another grew.
+        if written.as_ref().is_err_and(is_full) {
+            let lately = began.max(self.pieces.saturating_sub(MISSED_TURNS));
+            self.sweep(|_, grew| grew < lately)?;
+            written = self.write(piece, &draft);
+        }
+        match written {
+            Err(error) if is_full(&error) || error.kind() == ErrorKind::FileTooLarge => {
                 if_present(fs::remove_file(&draft))?;
                 self.unfitting.insert(draft.clone(), error);
             }
             written => self.unsynced.extend(written?.map(|()| draft.clone())),
         }
         (offset + bytes.len() as u64 == transfer.size).then(|| self.finish(transfer, &draft)).transpose()
+    }
+
+    /// With no draft, its start was missed or it is finished already. A hole is left to the hash.
+    fn write(&self, Piece { transfer, offset, bytes }: &Piece, draft: &Path) -> io::Result<Option<()>> {
+        let mut options = File::options();
+        if *offset == 0 {
+            let replaced = self.folder.join(&transfer.name).metadata();
+            options.create(true).mode(replaced.map_or(0o666, |replaced| replaced.mode() & 0o666 | 0o600));
+        }
+        if_present(options.write(true).open(draft).and_then(|file| file.write_all_at(bytes, *offset)))
     }
 
     /// Makes all that it has taken outlast a power cut.
@@ -71,30 +101,46 @@ impl Inbox {
         };
         let path = self.folder.join(&transfer.name);
         let verdict = if path.is_dir() {
-            Err("a folder has its name")
+            Err("a folder has its name".into())
         } else if has_hash(draft)? {
-            Ok(sync(draft).and_then(|()| fs::rename(draft, &path))?)
+            let file = File::open(draft)?;
+            if let Ok(replaced) = path.metadata() {
+                // Only root may give a file away, and some file systems have neither owners nor modes.
+                _ = chown(draft, None, Some(replaced.gid())).and(chown(draft, Some(replaced.uid()), None));
+                // After a crash here, the draft is written again.
+                _ = file.set_permissions(Permissions::from_mode(replaced.mode() & 0o777 | 0o600));
+            }
+            file.sync_all()?;
+            fs::rename(draft, &path).map_err(|error| format!("it cannot be put in place: {error}"))
+        } else if has_hash(&path).unwrap_or(false) {
+            Ok(())
         } else {
-            has_hash(&path)?.then_some(()).ok_or("part of it was missed or damaged, so send it again")
+            Err("part of it was missed or damaged, so send it again".into())
         };
         self.unsynced.remove(draft);
+        self.growth.remove(draft);
         if_present(fs::remove_file(draft))?;
         sync(&self.folder)?;
         let unfitting = self.unfitting.remove(draft);
-        Ok(verdict.map_err(|why| unfitting.map_or(why.into(), |error| error.to_string())))
+        Ok(verdict.map_err(|why| unfitting.map_or(why, |error| error.to_string())))
     }
 
-    fn sweep(&self) -> io::Result<()> {
+    /// Removes each draft that `is_dead`, given the piece at which it last grew. Another user's may have to stay.
+    fn sweep(&mut self, is_dead: impl Fn(&Path, u64) -> bool) -> io::Result<()> {
         for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(DRAFT)
-                && entry.metadata()?.modified()?.elapsed().is_ok_and(|idle| idle > ABANDONED)
-            {
-                fs::remove_file(entry.path())?;
+            let (is_draft, path) =
+                entry.map(|it| (it.file_name().to_string_lossy().starts_with(DRAFT), it.path()))?;
+            if is_draft && is_dead(&path, self.growth.get(&path).map_or(0, |growth| growth.end)) {
+                _ = fs::remove_file(&path);
+                self.growth.remove(&path);
             }
         }
         Ok(())
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn sync(path: &Path) -> io::Result<()> {

@@ -2,8 +2,8 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek},
-    path::Path,
+    io::Read,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +15,9 @@ use crate::{MARK, MAX_FILE_BYTES, PIECE_BYTES, Transfer, is_plain};
 /// Yields a file's pieces. If the file changes meanwhile, it fails in place of the last.
 pub struct Outgoing {
     transfer: Transfer,
-    file: File,
+    path: PathBuf,
+    /// It is open only while it is sent, as a job may have more files than a process has descriptors.
+    file: Option<File>,
     /// What has been yielded, until all has.
     sent: Option<blake3::Hasher>,
 }
@@ -30,24 +32,24 @@ impl Outgoing {
         let metadata = path.metadata()?;
         ensure!(metadata.is_file(), "it is not a plain file");
         ensure!(metadata.len() <= MAX_FILE_BYTES, "it is larger than the limit of 1 GiB");
-        let (mut file, mut whole, mut id) = (File::open(path)?, blake3::Hasher::new(), [0; 16]);
-        whole.update_reader((&file).take(metadata.len() + 1))?;
+        let (mut whole, mut id) = (blake3::Hasher::new(), [0; 16]);
+        whole.update_reader(File::open(path)?.take(metadata.len() + 1))?;
         ensure!(whole.count() == metadata.len(), "it is being written");
-        file.rewind()?;
         getrandom::fill(&mut id)?;
         let transfer = Transfer { id, name, size: whole.count(), hash: whole.finalize().into() };
-        Ok(Self { transfer, file, sent: Some(blake3::Hasher::new()) })
+        Ok(Self { transfer, path: path.into(), file: None, sent: Some(blake3::Hasher::new()) })
     }
 
     fn read(&mut self, mut sent: blake3::Hasher) -> Result<Bytes> {
         let offset = sent.count();
         let mut bytes = vec![0; PIECE_BYTES.min(self.transfer.size - offset) as usize];
-        self.file.read_exact(&mut bytes).context("it can no longer be read to its end")?;
+        let mut file = self.file.take().map_or_else(|| File::open(&self.path), Ok)?;
+        file.read_exact(&mut bytes).context("it can no longer be read to its end")?;
         if sent.update(&bytes).count() < self.transfer.size {
-            self.sent = Some(sent);
+            (self.sent, self.file) = (Some(sent), Some(file));
         } else {
             let is_same =
-                sent.finalize() == self.transfer.hash && self.file.metadata()?.len() == self.transfer.size;
+                sent.finalize() == self.transfer.hash && file.metadata()?.len() == self.transfer.size;
             ensure!(is_same, "it changed while it was sent");
         }
         Ok([MARK, &encode(&(&self.transfer, offset)), &bytes].concat().into())

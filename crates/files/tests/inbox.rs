@@ -1,6 +1,6 @@
 //! A file appears whole, or not at all.
 
-use std::{fs, path::Path, time::SystemTime};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::SystemTime};
 
 use bytes::Bytes;
 use rankcast_files::{Inbox, Outgoing, Piece, Verdict};
@@ -73,4 +73,17 @@ fn a_file_that_changes_is_never_finished_and_its_draft_goes_in_time() {
     fs::File::open(&draft).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     receive(inbox.path(), &pieces("next", 1));
     assert!(!draft.exists());
+}
+
+#[test]
+fn a_private_file_stays_private_while_it_is_replaced() {
+    let (inbox, batches) = (tempdir().unwrap(), pieces("key", 100_000));
+    let former = fs::File::create(inbox.path().join("key")).unwrap();
+    former.set_permissions(fs::Permissions::from_mode(0o600)).unwrap();
+    for batch in &batches {
+        assert!(receive(inbox.path(), [batch]).iter().all(Result::is_ok));
+        for file in fs::read_dir(&inbox).unwrap() {
+            assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        }
+    }
 }

@@ -66,7 +66,7 @@ pub fn run(data: &[u8]) {
 }
 
 fn read(segment: &[u8]) {
-    let all = Wanted { stream: None, seqs: 0..u64::MAX, walls: 0..u64::MAX };
+    let all = Wanted::ALL;
     search((1, |_| Ok(Cursor::new(segment))), &RECORDING.mesh, &all, |_| Ok(())).expect("memory can be read");
 }
 

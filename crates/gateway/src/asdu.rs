@@ -9,6 +9,7 @@ pub mod cause {
     pub const ACTIVATION: u8 = 6;
     pub const CONFIRMATION: u8 = 7;
     pub const DEACTIVATION: u8 = 8;
+    pub const DEACTIVATION_CONFIRMATION: u8 = 9;
     pub const TERMINATION: u8 = 10;
     pub const UNKNOWN_TYPE: u8 = 44;
     pub const UNKNOWN_CAUSE: u8 = 45;
@@ -18,6 +19,8 @@ pub mod cause {
 
 /// The type of a general interrogation.
 pub const INTERROGATION: u8 = 100;
+/// The common address of all stations at once.
+pub const EVERY_STATION: u16 = u16::MAX;
 /// What an APDU of 253 bytes leaves.
 pub(crate) const MAX_BYTES: usize = 249;
 /// Its type, count, cause, originator and common address, and its first object's address.
@@ -72,30 +75,48 @@ impl Asdu {
             .then(|| self.0[HEAD_BYTES + value - 1] & SELECT != 0)
     }
 
-    /// Whether both have one type, station and object.
-    pub fn is_about(&self, other: &Self) -> bool {
-        self.type_id() == other.type_id() && self.0[4..HEAD_BYTES] == other.0[4..HEAD_BYTES]
+    pub fn originator(&self) -> u8 {
+        self.0[3]
     }
 
-    /// Whether it is a confirmation of `command`, positive or negative.
-    pub fn confirms(&self, command: &Self) -> bool {
-        let is_unknown = (cause::UNKNOWN_TYPE..=cause::UNKNOWN_OBJECT).contains(&self.cause());
-        self.is_about(command) && (self.cause() == command.cause() + 1 || is_unknown)
+    /// Its common address and its object's.
+    pub fn object(&self) -> &[u8] {
+        &self.0[4..HEAD_BYTES]
     }
 
-    /// Whether this answer has the value of `command`, and whether its originator. Not every RTU repeats those exactly.
-    pub fn likeness(&self, command: &Self) -> [bool; 2] {
-        let value = HEAD_BYTES..command.0.len() - command.time_tag_bytes();
-        [self.0.get(value.clone()) == command.0.get(value), self.0[3] == command.0[3]]
+    /// Whether it confirms some command, positively or negatively.
+    pub fn is_confirmation(&self) -> bool {
+        matches!(
+            self.cause(),
+            cause::CONFIRMATION | cause::DEACTIVATION_CONFIRMATION | cause::UNKNOWN_TYPE
+                ..=cause::UNKNOWN_OBJECT
+        )
+    }
+
+    /// What each answer to a command repeats: its type, object and value, and whether it selects. RTUs may put in their own
+    /// time tags and qualifiers. It is empty for what is no command.
+    pub fn subject(&self) -> Vec<u8> {
+        if self.selects().is_none() {
+            return Vec::new();
+        }
+        let state_bits = match self.type_id() {
+            45 | 58 => 0b01,
+            46 | 59 => 0b11,
+            _ => 0,
+        };
+        // Some RTUs terminate a command in the words of its selection.
+        let select = if self.cause() == cause::TERMINATION { 0 } else { SELECT };
+        let qualifier = self.0.len() - self.time_tag_bytes() - 1;
+        [&[self.type_id(), self.0[qualifier] & (select | state_bits)], &self.0[4..qualifier]].concat()
+    }
+
+    /// Whether it is a command that operates, as neither a selection nor a deactivation does.
+    pub fn operates(&self) -> bool {
+        self.cause() == cause::ACTIVATION && self.selects() == Some(false)
     }
 
     fn time_tag_bytes(&self) -> usize {
         if self.type_id() >= 58 { TIME_TAG_BYTES } else { 0 }
-    }
-
-    /// Whether a termination may follow this confirmation.
-    pub fn begins_operation(&self) -> bool {
-        self.cause() == cause::CONFIRMATION && !self.is_negative() && self.selects() == Some(false)
     }
 
     /// The same with another cause.

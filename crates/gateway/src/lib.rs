@@ -5,9 +5,12 @@
 //! process's memory, so no restart or repeat carries it out twice. The third fetches the termination.
 
 pub mod asdu;
+mod awaited;
+mod carrier;
 mod connection;
 pub mod master;
 mod message;
+mod pace;
 pub mod rtu;
 pub mod session;
 mod tickets;

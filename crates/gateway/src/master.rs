@@ -7,20 +7,20 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rankcast_client::{Endpoint, Error, Publisher, Receipt, Unconfirmed, Wait, clock};
+use rankcast_client::{Endpoint, Error, Wait, clock, proto::Description};
 use rankcast_inventory::{Columns, Table};
 use rankcast_topology::text::{FileError, Text};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Mutex, Semaphore, mpsc, oneshot},
-    time::timeout,
+    sync::{Semaphore, mpsc, watch},
+    time::{sleep, timeout},
 };
 use tracing::{info, warn};
 
 use crate::{
-    asdu::{Asdu, INTERROGATION, cause},
+    asdu::{Asdu, EVERY_STATION, INTERROGATION, cause},
+    carrier::{self, Carrier, Command},
     connection::{Connection, LOOK_EVERY, drained_now},
-    message::{Answer, Request, TO_CONFIRM, TO_TERMINATE},
     session::Session,
 };
 
@@ -28,38 +28,34 @@ use crate::{
 pub(crate) const MOST_OPEN: usize = 16_384;
 /// Far more than redundant masters need, and far fewer than a process has descriptors.
 const MOST_MASTERS: usize = 64;
-/// How long a source that serves is waited for at the start.
-const TO_START: Duration = Duration::from_secs(30);
+/// What made a connection fail, such as a lack of descriptors, may last.
+const ACCEPT_AGAIN: Duration = Duration::from_millis(250);
 const COLUMNS: Columns = Columns { required: &["common_address", "receiver"], optional: &[] };
 
 /// Each common address's receiver, and its row as an error that lacks its cause.
 type Stations = BTreeMap<u16, (String, FileError)>;
 
 struct Gateway {
-    sources: Vec<Endpoint>,
-    publisher: Mutex<Publisher>,
     stations: Stations,
-    valid_for: Duration,
-    room: Arc<Semaphore>,
-}
-
-/// One command from a master.
-struct Command {
-    asdu: Asdu,
-    receiver: String,
-    /// The earliest that it can have come, on [`clock::now`].
-    came: Duration,
-    master: mpsc::UnboundedSender<Asdu>,
+    carrier: Arc<Carrier>,
 }
 
 /// Takes masters' commands at `address`, and sends each to the receiver that `stations` gives, unless that takes longer than
-/// `valid_for`.
-pub async fn run(sources: Vec<Endpoint>, address: &str, stations: &Text, valid_for: Duration) -> Result<()> {
+/// `valid_for`. The `sources` are `described` with their stream's rate.
+pub async fn run(
+    sources: Vec<Endpoint>,
+    described: watch::Receiver<Description>,
+    address: &str,
+    stations: &Text,
+    valid_for: Duration,
+) -> Result<()> {
     let stations = read_stations(stations)?;
-    let publisher = open(&sources).await?;
+    let publisher = carrier::open(&sources).await?;
     for (receiver, row) in stations.values() {
         let cause = match publisher.confirmer().check(&Wait::of([receiver])).await {
-            Ok(meant) if meant == [receiver.as_str()] => continue,
+            Ok(meant) if meant.iter().map(|name| name.to_lowercase()).eq([receiver.to_lowercase()]) => {
+                continue;
+            }
             // Whichever of them answered first would carry the command out.
             Ok(_) => format!("{receiver} is a group, and a station is at one receiver"),
             Err(Error::Refused(cause)) => cause,
@@ -69,14 +65,21 @@ pub async fn run(sources: Vec<Endpoint>, address: &str, stations: &Text, valid_f
     }
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
     info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
-    let (room, masters) = (Semaphore::new(MOST_OPEN).into(), Arc::new(Semaphore::new(MOST_MASTERS)));
-    let gateway = Arc::new(Gateway { sources, publisher: publisher.into(), stations, valid_for, room });
+    let masters = Arc::new(Semaphore::new(MOST_MASTERS));
+    let (confirmer, receivers) =
+        (publisher.confirmer().clone(), stations.values().map(|(receiver, _)| receiver.clone()));
+    let carrier = Carrier::start(sources, described, publisher, valid_for);
+    tokio::spawn(carrier.clone().watch_receivers(confirmer, receivers.collect()));
+    let gateway = Arc::new(Gateway { stations, carrier });
     let mut drained = clock::now();
     loop {
         let (place, gateway) = (masters.clone().acquire_owned().await?, gateway.clone());
         drained = drained_now(&listener).unwrap_or(drained);
         let Ok(accepted) = timeout(LOOK_EVERY, listener.accept()).await else { continue };
-        let (socket, from) = accepted?;
+        let Ok((socket, from)) = accepted.inspect_err(|why| warn!("cannot accept a master: {why}")) else {
+            sleep(ACCEPT_AGAIN).await;
+            continue;
+        };
         info!("a master has connected from {from}");
         tokio::spawn(async move {
             let _place = place;
@@ -99,17 +102,11 @@ fn read_stations(text: &Text) -> Result<Stations, FileError> {
     Ok(stations)
 }
 
-async fn open(sources: &[Endpoint]) -> Result<Publisher, Error> {
-    Publisher::temporary(sources.to_vec()).give_up_after(TO_START).open().await
-}
-
 impl Gateway {
     async fn serve(self: Arc<Self>, socket: TcpStream, drained: Duration) -> Result<()> {
         let mut connection = Connection::new(socket, Session::controlled)?;
         connection.drained = drained;
         let (master, mut answers) = mpsc::unbounded_channel();
-        // For each station, what ends once its latest command has been committed or given up.
-        let mut turns = BTreeMap::new();
         loop {
             let asdus = tokio::select! {
                 asdus = connection.step() => asdus?,
@@ -119,23 +116,12 @@ impl Gateway {
                 }
             };
             for asdu in asdus {
-                match (self.route(&asdu), self.room.clone().try_acquire_owned()) {
-                    (Err(own), _) => {
-                        own.into_iter().for_each(|it| connection.session.send(it, Instant::now()))
+                match self.route(&asdu) {
+                    Ok(receiver) => {
+                        let (came, master) = (connection.drained, master.clone());
+                        self.carrier.admit(Command { asdu, receiver, came, master });
                     }
-                    (Ok(_), Err(_)) => {
-                        connection.session.send(asdu.refused(asdu.cause() + 1), Instant::now())
-                    }
-                    (Ok(receiver), Ok(place)) => {
-                        let (turn, ended) = oneshot::channel();
-                        let (before, gateway) = (turns.insert(asdu.common_address(), ended), self.clone());
-                        let command =
-                            Command { asdu, receiver, came: connection.drained, master: master.clone() };
-                        tokio::spawn(async move {
-                            let _place = place;
-                            gateway.carry(command, before, turn).await;
-                        });
-                    }
+                    Err(own) => own.into_iter().for_each(|it| connection.session.send(it, Instant::now())),
                 }
             }
         }
@@ -143,9 +129,13 @@ impl Gateway {
 
     /// The receiver that an ASDU is for, or else this gateway's own answers to it.
     fn route(&self, asdu: &Asdu) -> Result<String, Vec<Asdu>> {
+        let is_interrogation = (asdu.type_id(), asdu.cause()) == (INTERROGATION, cause::ACTIVATION);
         let refusal = match self.stations.get(&asdu.common_address()) {
+            None if is_interrogation && asdu.common_address() != EVERY_STATION => {
+                cause::UNKNOWN_COMMON_ADDRESS
+            }
             // It has no points to tell of, and masters wait for that before they command.
-            _ if (asdu.type_id(), asdu.cause()) == (INTERROGATION, cause::ACTIVATION) => {
+            _ if is_interrogation => {
                 return Err(vec![asdu.mirrored(cause::CONFIRMATION), asdu.mirrored(cause::TERMINATION)]);
             }
             _ if asdu.selects().is_none() => cause::UNKNOWN_TYPE,
@@ -155,95 +145,5 @@ impl Gateway {
         };
         warn!("{asdu}: refused with cause {refusal}, as it is no command for a listed station");
         Err(vec![asdu.refused(refusal)])
-    }
-
-    /// Commits the command after the one `before` it, and then ends its own `turn`.
-    async fn carry(
-        &self,
-        command: Command,
-        before: Option<oneshot::Receiver<()>>,
-        turn: oneshot::Sender<()>,
-    ) {
-        let Command { asdu, came, master, .. } = &command;
-        let prepared = self.ask(&command, Request::Prepare(asdu.clone()), *came + self.valid_for, None).await;
-        if let Some(before) = before {
-            _ = before.await;
-        }
-        let ticket = match prepared {
-            // A master that has gone may have given a later command on another connection.
-            Answer::Prepared(_) if master.is_closed() => return command.refuse("its master has gone"),
-            Answer::Prepared(ticket) => ticket,
-            Answer::Refused(why) | Answer::InDoubt(why) => return command.refuse(&why),
-            Answer::Rtu(_) => return command.refuse("the reply is no ticket"),
-        };
-        let confirmed_by = *came + self.valid_for + TO_CONFIRM;
-        let confirmation = match self.ask(&command, Request::Commit(ticket), confirmed_by, Some(turn)).await {
-            Answer::Rtu(confirmation) if confirmation.confirms(asdu) => confirmation,
-            Answer::Refused(why) => return command.refuse(&why),
-            Answer::InDoubt(why) => return command.doubt(&why),
-            _ => return command.doubt("the reply is no confirmation of it"),
-        };
-        _ = master.send(confirmation.clone());
-        info!("{asdu}: {} by the RTU", if confirmation.is_negative() { "refused" } else { "confirmed" });
-        if confirmation.begins_operation()
-            && let Answer::Rtu(end) =
-                self.ask(&command, Request::Finish(ticket), confirmed_by + TO_TERMINATE, None).await
-            && end.is_about(asdu)
-            && end.cause() == cause::TERMINATION
-        {
-            _ = master.send(end);
-        }
-    }
-
-    /// Sends a request, ends any `turn`, and waits for the reply `until` that time on [`clock::now`].
-    async fn ask(
-        &self,
-        command: &Command,
-        request: Request,
-        until: Duration,
-        turn: Option<oneshot::Sender<()>>,
-    ) -> Answer {
-        let patience = until.saturating_sub(clock::now());
-        let exchange = async {
-            let receipt = self.send(command, &request).await?;
-            drop(turn);
-            receipt.replies(Wait::of([&command.receiver]).timeout(patience)).await
-        };
-        match timeout(patience, exchange).await {
-            Ok(Ok(replies)) => {
-                let answer = replies.first().and_then(|reply| serde_json::from_slice(&reply.payload).ok());
-                answer.unwrap_or_else(|| Answer::InDoubt("a consumer that is no gateway has replied".into()))
-            }
-            Ok(Err(Unconfirmed::Failed(Error::NotSent(why)))) => Answer::Refused(why),
-            Ok(Err(why)) => Answer::InDoubt(why.to_string()),
-            Err(_) => Answer::InDoubt(format!("no reply has come from {} in time", command.receiver)),
-        }
-    }
-
-    async fn send(&self, command: &Command, request: &Request) -> Result<Receipt, Error> {
-        let (mut publisher, mut is_new) = (self.publisher.lock().await, false);
-        loop {
-            let (to, payload) = (vec![command.receiver.clone()], serde_json::json!(request).to_string());
-            match publisher.send_made_to(Some(to), payload.into(), Some(self.valid_for), command.came).await {
-                // A publisher ends with its first failure.
-                Err(_) if !is_new => (*publisher, is_new) = (open(&self.sources).await?, true),
-                sent => return sent,
-            }
-        }
-    }
-}
-
-impl Command {
-    fn refuse(&self, why: &str) {
-        _ = self.master.send(self.asdu.refused(self.asdu.cause() + 1));
-        warn!("{}: not carried out: {why}", self.asdu);
-    }
-
-    /// IEC 104 has no word for doubt, and a negative confirmation might be untrue. So the master's own timer runs out.
-    fn doubt(&self, why: &str) {
-        warn!(
-            "{}: in doubt, so it gets no confirmation. Check the object before you repeat it: {why}",
-            self.asdu
-        );
     }
 }

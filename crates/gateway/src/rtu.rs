@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
-use rankcast_client::{Client, Endpoint, Event, Kind, Start, Subscriber};
+use anyhow::Result;
+use rankcast_client::{Endpoint, Event, Kind, Start, Subscriber, proto::Description};
 use tokio::{
     net::TcpStream,
+    sync::watch,
     time::{sleep, sleep_until, timeout},
 };
 use tracing::{info, warn};
@@ -26,19 +27,21 @@ const TO_CONNECT: Duration = Duration::from_secs(5);
 const TO_CROSS_MS: u32 = 1_000;
 
 struct Gateway {
+    receiver: Endpoint,
+    described: watch::Receiver<Description>,
+    streams: Vec<String>,
     subscriber: Subscriber,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
 }
 
-/// Gives the commands that come to `receiver` to the RTU at `address`. It ends only if the receiver refuses it.
-pub async fn run(receiver: Endpoint, address: &str) -> Result<()> {
-    let node = Client::connect(&receiver).await?.describe().await?;
-    ensure!(node.role == "receiver", "{} is a {}; --connect needs a receiver", node.node, node.role);
-    let mut subscriber =
-        Subscriber::new([receiver], node.streams.into_iter().map(Start::Now)).timely(true).named(CONSUMER);
+/// Gives the commands that come to `receiver`, on each stream that it is `described` to take, to the RTU at `address`.
+/// It ends only if the receiver refuses it.
+pub async fn run(receiver: Endpoint, described: watch::Receiver<Description>, address: &str) -> Result<()> {
+    let streams = described.borrow().streams.clone();
+    let mut subscriber = subscribe(&receiver, &streams);
     subscriber.begin().await;
-    let mut gateway = Gateway { subscriber, tickets: Tickets::new() };
+    let mut gateway = Gateway { receiver, described, streams, subscriber, tickets: Tickets::new() };
     let mut pause = Duration::ZERO;
     loop {
         let mut calling = std::pin::pin!(call(address, std::mem::replace(&mut pause, RETRY)));
@@ -47,12 +50,24 @@ pub async fn run(receiver: Endpoint, address: &str) -> Result<()> {
             tokio::select! {
                 rtu = &mut calling => break rtu,
                 event = gateway.subscriber.next() => gateway.take(event?, None)?,
+                Ok(()) = gateway.described.changed() => gateway.take_up_streams().await,
+                () = until(gateway.tickets.deadline()) => gateway.tickets.expire(Instant::now()),
             }
         };
         info!("connected to the RTU at {address}");
         let why = gateway.serve(rtu).await?;
         warn!("lost the RTU at {address}: {why}");
-        gateway.tickets.disconnect();
+    }
+}
+
+fn subscribe(receiver: &Endpoint, streams: &[String]) -> Subscriber {
+    Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now)).timely(true).named(CONSUMER)
+}
+
+async fn until(due: Option<Instant>) {
+    match due {
+        Some(due) => sleep_until(due.into()).await,
+        None => std::future::pending().await,
     }
 }
 
@@ -83,7 +98,6 @@ impl Gateway {
     async fn serve(&mut self, mut rtu: Connection) -> Result<anyhow::Error> {
         loop {
             self.send_answers();
-            let due = self.tickets.deadline();
             // A batch is dated as it is taken, so it is taken only when its command can leave at once.
             let has_room = rtu.session.has_room() && rtu.session.output.is_empty();
             tokio::select! {
@@ -92,13 +106,19 @@ impl Gateway {
                     Err(why) => return Ok(why),
                 },
                 event = self.subscriber.next(), if has_room => self.take(event?, Some(&mut rtu.session))?,
-                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {
-                    // On this connection, a late confirmation would pass for the next command's.
-                    if self.tickets.expire(Instant::now()) {
-                        return Ok(anyhow!("it has left a command unconfirmed"));
-                    }
-                }
+                Ok(()) = self.described.changed() => self.take_up_streams().await,
+                () = until(self.tickets.deadline()) => self.tickets.expire(Instant::now()),
             }
+        }
+    }
+
+    async fn take_up_streams(&mut self) {
+        let before = std::mem::replace(&mut self.streams, self.described.borrow().streams.clone());
+        if self.streams.iter().any(|stream| !before.contains(stream)) {
+            info!("reading {} from now on", self.streams.join(", "));
+            // If this fails, batches come again, and their tickets are spent.
+            _ = self.subscriber.flush().await;
+            self.subscriber = subscribe(&self.receiver, &self.streams);
         }
     }
 

@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::asdu::{self, Asdu};
+use crate::{
+    asdu::{self, Asdu},
+    message::TO_CONFIRM,
+};
 
 const START: u8 = 0x68;
 const CONTROL_BYTES: usize = 4;
@@ -48,7 +51,7 @@ pub struct Session {
     received: u16,
     /// When each frame was sent that the peer has yet to acknowledge.
     unacknowledged: VecDeque<Instant>,
-    waiting: VecDeque<Asdu>,
+    waiting: VecDeque<(Asdu, Instant)>,
     heard: Instant,
     tested: Option<Instant>,
 }
@@ -89,7 +92,7 @@ impl Session {
 
     /// Sends one as soon as there is room.
     pub fn send(&mut self, asdu: Asdu, now: Instant) {
-        self.waiting.push_back(asdu);
+        self.waiting.push_back((asdu, now));
         self.release(now);
     }
 
@@ -106,7 +109,7 @@ impl Session {
                 break;
             }
             let frame = Vec::from_iter(self.input.drain(..2 + length).skip(2));
-            asdus.extend(self.take(&frame)?);
+            asdus.extend(self.take(&frame, now)?);
             self.heard = now;
         }
         if !asdus.is_empty() {
@@ -130,7 +133,7 @@ impl Session {
         Ok(due)
     }
 
-    fn take(&mut self, frame: &[u8]) -> Result<Option<Asdu>> {
+    fn take(&mut self, frame: &[u8], now: Instant) -> Result<Option<Asdu>> {
         let [number, acknowledged] = [0, 2].map(|at| u16::from_le_bytes([frame[at], frame[at + 1]]));
         match (frame[0], self.transfer) {
             (first, _) if first & 1 == 0 => {
@@ -144,6 +147,8 @@ impl Session {
             }
             (SUPERVISORY, _) => self.acknowledge(acknowledged)?,
             (STARTDT_ACT, _) => {
+                // Its master has given these up, and would take them for the answers to its next commands.
+                self.waiting.retain(|&(_, since)| now < since + TO_CONFIRM);
                 self.transfer = Transfer::Started;
                 self.unnumbered(STARTDT_CON);
             }
@@ -166,7 +171,7 @@ impl Session {
 
     fn release(&mut self, now: Instant) {
         while self.has_room()
-            && let Some(asdu) = self.waiting.pop_front()
+            && let Some((asdu, _)) = self.waiting.pop_front()
         {
             self.frame(self.sent, self.received, asdu.bytes());
             self.sent = self.sent.wrapping_add(2);
@@ -223,6 +228,16 @@ mod tests {
         session.receive(&[START, 4, TESTFR_CON, 0, 0, 0], now + T3).unwrap();
         let due = session.tick(now + 2 * T3).unwrap();
         assert!(session.tick(due).is_err());
+    }
+
+    #[test]
+    fn a_master_that_starts_again_gets_no_answer_that_it_has_given_up() {
+        let (then, now) = (Instant::now(), Instant::now() + TO_CONFIRM);
+        let (mut master, mut gateway) = (Session::controlling(now), Session::controlled(then));
+        gateway.send(command(1), then);
+        gateway.send(command(2), now);
+        gateway.receive(&master.output, now).unwrap();
+        assert_eq!(master.receive(&gateway.output, now).unwrap(), [command(2)]);
     }
 
     #[test]

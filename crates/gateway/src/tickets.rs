@@ -4,108 +4,133 @@ use std::time::{Duration, Instant};
 
 use crate::{
     asdu::{Asdu, cause},
+    awaited::{Awaited, Settled},
     master::MOST_OPEN,
     message::{Answer, TO_CONFIRM, TO_TERMINATE, Ticket},
 };
 
+/// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
+const NEVER: Duration = Duration::from_secs(60);
+
 /// `A` stands for a batch that awaits its reply.
 enum State<A> {
     Prepared,
+    /// A command for its object that was prepared later has gone to the RTU.
+    Overtaken,
     Sent(A),
+    /// Nobody waits for its confirmation, which may still come.
+    Overdue,
     Confirmed(Option<A>),
-    Terminated(Asdu),
 }
 
 struct Open<A> {
     ticket: Ticket,
     command: Asdu,
     state: State<A>,
+    termination: Option<Asdu>,
     until: Instant,
 }
 
 pub struct Tickets<A> {
     /// In the order of their last changes.
     open: Vec<Open<A>>,
+    confirmations: Awaited,
+    terminations: Awaited,
     /// The replies to send.
     pub answers: Vec<(A, Answer)>,
 }
 
 impl<A> Tickets<A> {
     pub fn new() -> Self {
-        Self { open: Vec::new(), answers: Vec::new() }
+        let (open, confirmations, terminations, answers) = Default::default();
+        Self { open, confirmations, terminations, answers }
     }
 
     /// Holds a command that is valid for so long.
     pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, valid_for: Duration, now: Instant) {
-        if self.open.len() >= MOST_OPEN {
+        if command.selects().is_none() {
+            return self.answers.push((asker, Answer::Refused("it is no command".into())));
+        } else if self.open.len() >= MOST_OPEN {
             return self.answers.push((asker, Answer::Refused("too many commands are open".into())));
         }
         // It is kept while the master's gateway waits, which a late commit can then still tell that nothing was done.
-        self.open.push(Open { ticket, command, state: State::Prepared, until: now + valid_for + TO_CONFIRM });
+        let until = now + valid_for + TO_CONFIRM;
+        self.open.push(Open { ticket, command, state: State::Prepared, termination: None, until });
         self.answers.push((asker, Answer::Prepared(ticket)));
     }
 
     /// Spends a ticket. Returns the command to send, unless there is an `obstacle`.
     pub fn commit(&mut self, asker: A, ticket: Ticket, obstacle: Option<&str>, now: Instant) -> Option<Asdu> {
-        let open = self.remove(|it| it.ticket == ticket && matches!(it.state, State::Prepared));
-        let answer = match (open, obstacle) {
-            (Some(Open { command, .. }), None) => {
-                let sent = Open { ticket, command, state: State::Sent(asker), until: now + TO_CONFIRM };
-                return Some(self.open.push_mut(sent).command.clone());
-            }
-            (Some(_), Some(obstacle)) => Answer::Refused(obstacle.into()),
-            (None, _) => forgotten(),
+        let is_it =
+            |it: &Open<A>| it.ticket == ticket && matches!(it.state, State::Prepared | State::Overtaken);
+        let Some(at) = self.open.iter().position(is_it) else {
+            self.answers.push((asker, forgotten()));
+            return None;
         };
-        self.answers.push((asker, answer));
-        None
+        let open = self.open.remove(at);
+        let overtaken =
+            matches!(open.state, State::Overtaken).then_some("a later command for its object went first");
+        if let Some(obstacle) = obstacle.or(overtaken) {
+            self.answers.push((asker, Answer::Refused(obstacle.into())));
+            return None;
+        }
+        // Each master's gateway keeps its own commands in order. Only here do those of several meet.
+        for earlier in &mut self.open[..at] {
+            if matches!(earlier.state, State::Prepared) && earlier.command.object() == open.command.object() {
+                earlier.state = State::Overtaken;
+            }
+        }
+        self.confirmations.expect(ticket, &open.command);
+        if open.command.operates() {
+            self.terminations.expect(ticket, &open.command);
+        }
+        let sent = Open { state: State::Sent(asker), until: now + TO_CONFIRM, ..open };
+        Some(self.open.push_mut(sent).command.clone())
     }
 
     /// Answers with a command's termination, now or when that comes.
     pub fn finish(&mut self, asker: A, ticket: Ticket) {
-        match self.remove(|it| {
-            it.ticket == ticket && matches!(it.state, State::Confirmed(None) | State::Terminated(_))
-        }) {
-            Some(Open { state: State::Terminated(asdu), .. }) => {
-                self.answers.push((asker, Answer::Rtu(asdu)))
-            }
-            Some(open) => self.open.push(Open { state: State::Confirmed(Some(asker)), ..open }),
+        match self.remove(|it| it.ticket == ticket && matches!(it.state, State::Confirmed(None))) {
+            Some(open) => self.keep_unless_done(Open { state: State::Confirmed(Some(asker)), ..open }),
             None => self.answers.push((asker, forgotten())),
         }
     }
 
-    /// Takes what the RTU has sent. Telemetry matches no command.
+    /// Takes what the RTU has sent, on the command's connection or a later one. Telemetry matches no command.
     pub fn hear(&mut self, asdu: Asdu, now: Instant) {
-        // An RTU that is busy with an object may refuse a second command before it confirms the first. Of equals, take the oldest.
-        let sent =
-            self.open.iter().filter(|it| matches!(it.state, State::Sent(_)) && asdu.confirms(&it.command));
-        let confirmed = sent.rev().max_by_key(|it| asdu.likeness(&it.command)).map(|it| it.ticket);
-        let is_confirmed = |it: &Open<A>| Some(it.ticket) == confirmed;
-        if let Some(Open { ticket, command, state: State::Sent(asker), .. }) = self.remove(is_confirmed) {
-            if asdu.begins_operation() {
-                self.open.push(Open {
-                    ticket,
-                    command,
-                    state: State::Confirmed(None),
-                    until: now + TO_TERMINATE,
-                });
-            }
-            return self.answers.push((asker, Answer::Rtu(asdu)));
+        if asdu.is_confirmation() {
+            self.confirmations.hear(asdu).into_iter().for_each(|settled| self.confirm(settled, now));
+        } else if asdu.cause() == cause::TERMINATION {
+            self.terminations.hear(asdu).into_iter().for_each(|settled| self.terminate(settled));
         }
-        // The latest, as an RTU need not have terminated the earlier ones.
-        let running = self
-            .open
-            .iter()
-            .filter(|it| matches!(it.state, State::Confirmed(_)) && asdu.is_about(&it.command));
-        let ended = running
-            .max_by_key(|it| (asdu.likeness(&it.command), it.until))
-            .filter(|_| asdu.cause() == cause::TERMINATION)
-            .map(|it| it.ticket);
-        match self.remove(|it| Some(it.ticket) == ended) {
-            Some(Open { state: State::Confirmed(Some(asker)), .. }) => {
-                self.answers.push((asker, Answer::Rtu(asdu)))
+    }
+
+    fn confirm(&mut self, Settled { ticket, answer, is_certain }: Settled, now: Instant) {
+        let Some(mut open) = self.remove(|it| it.ticket == ticket) else { return };
+        let is_running = open.command.operates() && !answer.is_negative();
+        if let State::Sent(asker) = std::mem::replace(&mut open.state, State::Confirmed(None)) {
+            let doubt = || Answer::InDoubt("the RTU's answer may be for an equal command".into());
+            self.answers.push((asker, if is_certain { Answer::Rtu(answer) } else { doubt() }));
+        }
+        if is_running {
+            self.open.push(Open { until: now + TO_TERMINATE, ..open });
+        } else {
+            self.terminations.withdraw(ticket, &open.command).into_iter().for_each(|it| self.terminate(it));
+        }
+    }
+
+    fn terminate(&mut self, Settled { ticket, answer, is_certain }: Settled) {
+        if let Some(open) = self.remove(|it| is_certain && it.ticket == ticket) {
+            self.keep_unless_done(Open { termination: Some(answer), ..open });
+        }
+    }
+
+    fn keep_unless_done(&mut self, open: Open<A>) {
+        match open {
+            Open { state: State::Confirmed(Some(asker)), termination: Some(end), .. } => {
+                self.answers.push((asker, Answer::Rtu(end)))
             }
-            Some(open) => self.open.push(Open { state: State::Terminated(asdu), ..open }),
-            None => {}
+            open => self.open.push(open),
         }
     }
 
@@ -114,25 +139,27 @@ impl<A> Tickets<A> {
         self.open.iter().map(|open| open.until).min()
     }
 
-    /// Forgets the commands whose time is up. Returns whether the RTU has left one unconfirmed.
-    pub fn expire(&mut self, now: Instant) -> bool {
-        let is_overdue = self.open.iter().any(|it| it.until <= now && matches!(it.state, State::Sent(_)));
-        self.give_up(|open| open.until <= now, "the RTU has not answered");
-        is_overdue
-    }
-
-    /// The connection to the RTU has ended.
-    pub fn disconnect(&mut self) {
-        self.give_up(
-            |it| matches!(it.state, State::Sent(_) | State::Confirmed(_)),
-            "the RTU's connection ended",
-        );
-    }
-
-    fn give_up(&mut self, is_over: impl Fn(&Open<A>) -> bool, why: &str) {
-        for open in self.open.extract_if(.., |open| is_over(open)) {
-            if let State::Sent(asker) | State::Confirmed(Some(asker)) = open.state {
-                self.answers.push((asker, Answer::InDoubt(why.into())));
+    /// Gives up the commands whose time is up.
+    pub fn expire(&mut self, now: Instant) {
+        let doubt = || Answer::InDoubt("the RTU has not answered it, or an equal command beside it".into());
+        while let Some(open) = self.remove(|open| open.until <= now) {
+            match open.state {
+                State::Sent(asker) => {
+                    self.answers.push((asker, doubt()));
+                    self.open.push(Open {
+                        state: State::Overdue,
+                        until: open.until + NEVER - TO_CONFIRM,
+                        ..open
+                    });
+                    continue;
+                }
+                State::Confirmed(Some(asker)) => self.answers.push((asker, doubt())),
+                _ => {}
+            }
+            // An answer that was held may have been this command's after all.
+            self.terminations.withdraw(open.ticket, &open.command);
+            for settled in self.confirmations.withdraw(open.ticket, &open.command) {
+                self.confirm(Settled { is_certain: false, ..settled }, now);
             }
         }
     }
@@ -186,5 +213,125 @@ mod tests {
             assert_eq!(tickets.answers, Vec::from_iter((1..).zip(said.map(Answer::Rtu))));
             assert_eq!(tickets.deadline(), None);
         }
+    }
+
+    const OPEN: u8 = 1;
+    const CLOSE: u8 = 2;
+    const YES: u8 = cause::CONFIRMATION;
+    const NO: u8 = YES | 0x40;
+
+    fn double(state: u8, cause: u8, originator: u8) -> Asdu {
+        Asdu::new(&[46, 1, cause, originator, 17, 0, 1, 0, 0, state]).unwrap()
+    }
+
+    /// An RTU's gateway, whose commands are known by numbers from 1 on.
+    struct Bay(Tickets<u8>, Instant);
+
+    impl Bay {
+        fn new() -> Self {
+            Self(Tickets::new(), Instant::now())
+        }
+
+        fn give(&mut self, number: u8, command: Asdu) {
+            self.0.prepare(0, Ticket([number; 16]), command, Duration::ZERO, self.1);
+            assert!(self.0.commit(number, Ticket([number; 16]), None, self.1).is_some());
+        }
+
+        fn order(&mut self, number: u8, state: u8) {
+            self.give(number, double(state, cause::ACTIVATION, 0));
+        }
+
+        fn hear(&mut self, state: u8, cause: u8) {
+            self.0.hear(double(state, cause, 0), self.1);
+        }
+
+        fn wait(&mut self, time: Duration) {
+            self.1 += time;
+            self.0.expire(self.1);
+        }
+
+        /// Each command's cause, or none if it is in doubt.
+        fn told(&mut self) -> Vec<(u8, Option<u8>)> {
+            let told = self.0.answers.drain(..).filter_map(|(number, answer)| match answer {
+                Answer::Prepared(_) => None,
+                Answer::Rtu(asdu) => Some((number, Some(asdu.bytes()[2]))),
+                Answer::InDoubt(_) => Some((number, None)),
+                Answer::Refused(why) => panic!("{why}"),
+            });
+            told.collect()
+        }
+    }
+
+    #[test]
+    fn a_late_answer_is_never_taken_for_the_next_commands() {
+        for (next, told) in [(OPEN, Some(YES)), (CLOSE, None)] {
+            let mut bay = Bay::new();
+            bay.order(1, CLOSE);
+            bay.wait(TO_CONFIRM);
+            bay.order(2, next);
+            bay.hear(CLOSE, NO);
+            bay.hear(next, YES);
+            bay.order(3, next);
+            bay.hear(next, NO);
+            assert_eq!(bay.told(), [(1, None), (2, told), (3, Some(NO))]);
+        }
+    }
+
+    #[test]
+    fn equal_commands_are_answered_only_if_their_answers_agree() {
+        for (first, second, told) in [(YES, YES, Some(YES)), (NO, NO, Some(NO)), (NO, YES, None)] {
+            let mut bay = Bay::new();
+            (1..=2).for_each(|number| bay.order(number, CLOSE));
+            [first, second].into_iter().for_each(|cause| bay.hear(CLOSE, cause));
+            assert_eq!(bay.told(), [(1, told), (2, told)]);
+        }
+    }
+
+    #[test]
+    fn a_command_that_is_never_answered_casts_doubt_on_its_repeats_for_a_minute() {
+        let mut bay = Bay::new();
+        bay.order(1, OPEN);
+        for number in 2..=5 {
+            bay.wait(NEVER / 4);
+            bay.order(number, OPEN);
+            bay.hear(OPEN, YES);
+        }
+        assert_eq!(bay.told(), [(1, None), (2, None), (3, None), (4, None), (5, Some(YES))]);
+    }
+
+    #[test]
+    fn a_local_panels_confirmation_answers_no_command() {
+        let mut bay = Bay::new();
+        bay.order(1, OPEN);
+        bay.hear(CLOSE, NO);
+        bay.0.hear(double(OPEN, NO, 9), bay.1);
+        bay.hear(OPEN, YES);
+        assert_eq!(bay.told(), [(1, Some(YES))]);
+    }
+
+    #[test]
+    fn an_rtu_may_leave_out_the_originator_and_confirm_a_deactivation_with_either_cause() {
+        for confirmation in [YES, cause::DEACTIVATION_CONFIRMATION] {
+            let mut bay = Bay::new();
+            bay.give(1, double(OPEN, cause::DEACTIVATION, 3));
+            bay.hear(OPEN, confirmation);
+            assert_eq!(bay.told(), [(1, Some(confirmation))]);
+        }
+    }
+
+    #[test]
+    fn a_command_that_another_gateways_has_overtaken_is_refused() {
+        let mut bay = Bay::new();
+        bay.0.prepare(0, TICKET, double(CLOSE, cause::ACTIVATION, 0), Duration::ZERO, bay.1);
+        bay.order(2, OPEN);
+        assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
+        assert!(matches!(bay.0.answers.last(), Some((1, Answer::Refused(_)))));
+    }
+
+    #[test]
+    fn a_publisher_gets_no_ticket_for_what_is_no_command() {
+        let (mut bay, reset) = (Bay::new(), Asdu::new(&[105, 1, 6, 0, 17, 0, 0, 0, 0, 1]).unwrap());
+        bay.0.prepare(0, TICKET, reset, Duration::ZERO, bay.1);
+        assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
     }
 }

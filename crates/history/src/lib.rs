@@ -10,6 +10,7 @@
 //! - The historian appends it all to segments on its disk, which [`search`] reads.
 
 mod courier;
+mod coverage;
 mod historian;
 pub mod message;
 mod search;

@@ -2,15 +2,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{self, Read, Seek},
+    io::{self, Read, Seek, SeekFrom},
     ops::Range,
 };
 
 use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::{Hash, NodeId, StreamId, Topology};
-use rankcast_wire::{Seq, decode, era_of};
+use rankcast_wire::{Seq, decode};
 
 use crate::{
+    coverage::Coverage,
     historian::span,
     message::Commit,
     segment::{Block, Label, Opening, Reader, Steps},
@@ -29,6 +30,13 @@ pub struct Wanted {
     pub seqs: Range<Seq>,
     /// When they were committed, in Unix microseconds.
     pub walls: Range<u64>,
+    /// Numbers that logs are known to have reached, which the history may not have.
+    pub reached: Vec<(StreamId, Seq)>,
+}
+
+impl Wanted {
+    /// Every batch.
+    pub const ALL: Self = Self { stream: None, seqs: 0..Seq::MAX, walls: 0..u64::MAX, reached: Vec::new() };
 }
 
 /// One batch's history.
@@ -70,7 +78,7 @@ pub struct Had {
 pub struct Found {
     /// When its oldest batch was committed, in Unix microseconds.
     pub oldest: Option<u64>,
-    /// The numbers that lie between those that were found, by their streams' names.
+    /// The numbers that may be wanted and have no record, by their streams' names.
     pub lacking: Vec<(String, Range<Seq>)>,
     /// Whether anything that it needed failed its checksum.
     pub is_damaged: bool,
@@ -83,21 +91,34 @@ pub fn search<R: Read + Seek>(
     wanted: &Wanted,
     mut take: impl FnMut(Record) -> io::Result<()>,
 ) -> io::Result<Found> {
-    let (known, marked, taken, found) = Default::default();
-    let mut search = Search { open, topology, wanted, known, marked, taken, found };
+    let (lens, known, marked, coverage, found) = Default::default();
+    let mut search = Search { open, lens, topology, wanted, known, marked, coverage, found };
     let mut holding = Vec::new();
     for segment in 0..segments {
-        holding.extend(search.survey(segment)?.then_some(segment));
+        let earlier = BTreeMap::from_iter(search.coverage.iter().map(|(&id, it)| (id, it.recorded.clone())));
+        holding.extend(search.survey(segment)?.then_some((segment, earlier)));
     }
     let (mut round, mut batches) = (Vec::new(), 0);
-    for segment in holding {
-        let mut reader = Reader::new((search.open)(segment)?);
+    for (segment, mut earlier) in holding {
+        let mut reader = search.reader(segment)?;
         while let Some(label) = reader.next_label()? {
-            let Some(stream) = search.wanted_stream(&label) else { continue };
-            for commit in commits(reader.block()?).filter(|commit| wanted.walls.contains(&commit.wall)) {
-                batches += commit.batches.len();
-                round.push((stream, commit));
+            let Some((stream, seqs)) = search.recorded(&label) else { continue };
+            let earlier = earlier.entry(stream).or_default();
+            if search.is_wanted(&label) {
+                // A batch's first record stands, as a later one may have another time.
+                let new = RangeSet::from_iter(earlier.gaps(&seqs));
+                let Some(Block::Commits(commits)) = reader.block()? else {
+                    let coverage = search.coverage.entry(stream).or_default();
+                    new.into_iter().for_each(|unread| coverage.recorded.remove(unread));
+                    continue;
+                };
+                let commits = commits.iter().filter_map(|commit| decode::<Commit>(commit));
+                for commit in commits.filter(|commit| wanted.walls.contains(&commit.wall)) {
+                    batches += commit.batches.len();
+                    round.push((stream, commit, new.clone()));
+                }
             }
+            earlier.insert(seqs);
             if batches >= ROUND {
                 batches = 0;
                 search.finish_round(std::mem::take(&mut round), &mut take)?;
@@ -111,13 +132,15 @@ pub fn search<R: Read + Seek>(
 
 struct Search<'a, F> {
     open: F,
+    /// Each segment's length when it was surveyed. Every pass reads just so much.
+    lens: Vec<u64>,
     topology: &'a Topology,
     wanted: &'a Wanted,
     /// The latest names, and the oldest opening's numbers. Batches below those may have lost marks with a segment.
     known: Option<Opening>,
     /// The numbers that each segment has marks of.
     marked: BTreeMap<(usize, StreamId), Range<Seq>>,
-    taken: BTreeMap<StreamId, RangeSet<Seq>>,
+    coverage: BTreeMap<StreamId, Coverage>,
     found: Found,
 }
 
@@ -127,9 +150,10 @@ type Times = BTreeMap<NodeId, RangeMap<Seq, u64>>;
 impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
     /// Reads a segment's labels, and returns whether it may hold a batch that is wanted.
     fn survey(&mut self, segment: usize) -> io::Result<bool> {
-        let (mut reader, mut holds) = (Reader::new((self.open)(segment)?), false);
+        self.lens.push((self.open)(segment)?.seek(SeekFrom::End(0))?);
+        let (mut reader, mut holds) = (self.reader(segment)?, false);
         while let Some(label) = reader.next_label()? {
-            holds |= self.wanted_stream(&label).is_some();
+            holds |= self.is_wanted(&label);
             match label {
                 Label::Opening => {
                     let Some(Block::Opening(opening)) = reader.block()? else { continue };
@@ -137,10 +161,13 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     known.nodes.extend(opening.nodes);
                     known.streams.extend(opening.streams);
                 }
-                Label::Commits(stream, seqs, walls) if seqs.start >= self.floor(stream) => {
-                    self.found.oldest = Some(self.found.oldest.unwrap_or(u64::MAX).min(walls.start));
+                Label::Commits(_, ref all, ref walls) => {
+                    let Some((stream, seqs)) = self.recorded(&label) else { continue };
+                    self.coverage.entry(stream).or_default().record(&seqs, walls, &self.wanted.walls);
+                    if seqs == *all {
+                        self.found.oldest = Some(self.found.oldest.unwrap_or(u64::MAX).min(walls.start));
+                    }
                 }
-                Label::Commits(..) => {}
                 Label::Marks(stream, seqs) => {
                     let marked = span(self.marked.remove(&(segment, stream)).into_iter().chain([seqs]));
                     self.marked.extend(marked.map(|seqs| ((segment, stream), seqs)));
@@ -149,6 +176,16 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         }
         self.found.is_damaged |= reader.is_damaged;
         Ok(holds)
+    }
+
+    fn reader(&self, segment: usize) -> io::Result<Reader<R>> {
+        Ok(Reader::new((self.open)(segment)?, self.lens[segment]))
+    }
+
+    /// The batches of a label that can be shown, if any.
+    fn recorded(&self, label: &Label) -> Option<(StreamId, Range<Seq>)> {
+        let &Label::Commits(stream, ref seqs, _) = label else { return None };
+        Some((stream, seqs.start.max(self.floor(stream))..seqs.end)).filter(|(_, seqs)| !seqs.is_empty())
     }
 
     fn floor(&self, stream: StreamId) -> Seq {
@@ -165,37 +202,38 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         known.cloned().unwrap_or_else(|| self.topology.node_name(node))
     }
 
-    /// A label's stream, if it is of commits that may be wanted.
-    fn wanted_stream(&self, label: &Label) -> Option<StreamId> {
-        let (&Label::Commits(stream, ref seqs, ref walls), wanted) = (label, self.wanted) else {
-            return None;
-        };
-        let is_named = |name: &String| name.to_lowercase() == self.stream_name(stream).to_lowercase();
-        (overlap(seqs, &wanted.seqs)
-            && overlap(walls, &wanted.walls)
-            && wanted.stream.as_ref().is_none_or(is_named))
-        .then_some(stream)
+    /// Whether a label is of commits that may be wanted.
+    fn is_wanted(&self, label: &Label) -> bool {
+        matches!(label, Label::Commits(stream, seqs, walls)
+            if overlap(seqs, &self.wanted.seqs) && overlap(walls, &self.wanted.walls) && self.is_named(*stream))
+    }
+
+    fn is_named(&self, stream: StreamId) -> bool {
+        self.wanted
+            .stream
+            .as_ref()
+            .is_none_or(|name| name.to_lowercase() == self.stream_name(stream).to_lowercase())
     }
 
     fn finish_round(
         &mut self,
-        mut round: Vec<(StreamId, Commit)>,
+        mut round: Vec<(StreamId, Commit, RangeSet<Seq>)>,
         take: &mut impl FnMut(Record) -> io::Result<()>,
     ) -> io::Result<()> {
-        round.sort_by_key(|(_, commit)| commit.wall);
+        round.sort_by_key(|(_, commit, _)| commit.wall);
         let mut numbers = BTreeMap::<_, RangeSet<Seq>>::new();
-        for (stream, commit) in &round {
+        for (stream, commit, _) in &round {
             let end = commit.first.saturating_add(commit.batches.len() as u64).min(self.wanted.seqs.end);
-            let seqs = commit.first.max(self.wanted.seqs.start).max(self.floor(*stream))..end;
+            let seqs = commit.first.max(self.wanted.seqs.start)..end;
             numbers.entry(*stream).or_default().extend(Some(seqs).filter(|seqs| !seqs.is_empty()));
         }
         let times = self.times(&numbers)?;
-        for (stream, commit) in round {
+        for (stream, commit, new) in round {
             let mut publisher = String::new();
             for (seq, entry) in (commit.first..Seq::MAX).zip(commit.batches) {
                 publisher = entry.publisher.unwrap_or(publisher);
-                let taken = self.taken.entry(stream).or_default();
-                if taken.contains(&seq) || !numbers[&stream].contains(&seq) {
+                let taken = &mut self.coverage.entry(stream).or_default().taken;
+                if taken.contains(&seq) || !new.contains(&seq) || !numbers[&stream].contains(&seq) {
                     continue;
                 }
                 taken.insert(seq..seq + 1);
@@ -237,7 +275,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         };
         let segments = self.marked.iter().filter(|&(&(_, stream), seqs)| is_wanted(stream, seqs));
         for segment in BTreeSet::from_iter(segments.map(|(&(segment, _), _)| segment)) {
-            let mut reader = Reader::new((self.open)(segment)?);
+            let mut reader = self.reader(segment)?;
             while let Some(label) = reader.next_label()? {
                 if let Label::Marks(stream, seqs) = label
                     && is_wanted(stream, &seqs)
@@ -263,21 +301,20 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         Ok(times)
     }
 
-    fn finish(self) -> Found {
-        let between = |(&stream, taken): (&StreamId, &RangeSet<Seq>)| {
-            let gaps = taken.iter().zip(taken.iter().skip(1)).map(|(before, after)| before.end..after.start);
-            Vec::from_iter(
-                gaps.filter(|gap| era_of(gap.start) == era_of(gap.end))
-                    .map(|gap| (self.stream_name(stream), gap)),
-            )
-        };
-        Found { lacking: self.taken.iter().flat_map(between).collect(), ..self.found }
+    fn finish(mut self) -> Found {
+        for &(stream, next) in &self.wanted.reached {
+            self.coverage.entry(stream).or_default().reach(next);
+        }
+        for (&stream, coverage) in &self.coverage {
+            if self.is_named(stream) {
+                let name = self.stream_name(stream);
+                self.found
+                    .lacking
+                    .extend(coverage.lacking(&self.wanted.seqs).into_iter().map(|seqs| (name.clone(), seqs)));
+            }
+        }
+        self.found
     }
-}
-
-fn commits(block: Option<Block>) -> impl Iterator<Item = Commit> {
-    let commits = if let Some(Block::Commits(commits)) = block { commits } else { Vec::new() };
-    commits.into_iter().filter_map(|commit| decode(&commit))
 }
 
 fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {

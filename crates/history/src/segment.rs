@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::{self, BufReader, ErrorKind, Read, Seek},
+    io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom},
     ops::Range,
 };
 
@@ -95,16 +95,43 @@ pub(crate) fn check<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         .and_then(|(bytes, _)| decode(bytes))
 }
 
+/// The first `len` bytes of a file. It keeps its own place in it, as readers may share the file's.
+struct Part<R> {
+    file: R,
+    at: u64,
+    len: u64,
+}
+
+impl<R: Read + Seek> Read for Part<R> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let len = self.len.saturating_sub(self.at).min(bytes.len() as u64);
+        self.file.seek(SeekFrom::Start(self.at))?;
+        // An early end must not pass for a write that is under way.
+        self.file.read_exact(&mut bytes[..len as usize]).map_err(io::Error::other)?;
+        self.at += len;
+        Ok(len as usize)
+    }
+}
+
+impl<R: Seek> Seek for Part<R> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.file.seek(SeekFrom::Start(self.at))?;
+        self.file.seek(to).inspect(|&at| self.at = at)
+    }
+}
+
 /// Reads one segment. It takes an end within a block for a write that is under way, or that a crash cut short.
 pub(crate) struct Reader<R> {
-    file: BufReader<R>,
+    file: BufReader<Part<R>>,
     /// What is left of the block whose label was read last.
     unread: usize,
     pub is_damaged: bool,
 }
 
 impl<R: Read + Seek> Reader<R> {
-    pub fn new(file: R) -> Self {
+    /// Reads up to `len`, and fails if the file no longer has that length.
+    pub fn new(file: R, len: u64) -> Self {
+        let file = Part { file, at: 0, len };
         Self { file: BufReader::with_capacity(64 << 10, file), unread: 0, is_damaged: false }
     }
 
@@ -139,6 +166,6 @@ impl<R: Read + Seek> Reader<R> {
     fn ends_in_zeros(&mut self) -> io::Result<bool> {
         let at = self.file.stream_position()?;
         let other = self.file.by_ref().bytes().find(|byte| !matches!(byte, Ok(0))).transpose()?;
-        self.file.seek(io::SeekFrom::Start(at)).map(|_| other.is_none())
+        self.file.seek(SeekFrom::Start(at)).map(|_| other.is_none())
     }
 }

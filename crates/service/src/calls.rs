@@ -79,6 +79,7 @@ impl Rankcast for Calls {
                 .get(&id)
                 .map(|node| format!("{:?}", node.role).to_lowercase())
                 .unwrap_or_default(),
+            rates: carried.clone().map(|(_, stream)| stream.rate).collect(),
             streams: carried.map(|(_, stream)| stream.name.clone()).collect(),
             topology_version: mesh.version,
         }))
@@ -189,10 +190,7 @@ impl Rankcast for Calls {
     }
 
     async fn get_status(&self, _: Request<proto::StatusRequest>) -> Reply<proto::StatusReply> {
-        match ask(&self.node, Lane::Mesh, |ticket| api::Request::Status { ticket }).await? {
-            Answer::Status(json) => Ok(Response::new(proto::StatusReply { json })),
-            other => Err(failure(other)),
-        }
+        Ok(Response::new(proto::StatusReply { json: status(&self.node).await? }))
     }
 
     async fn trace(&self, request: Request<proto::TraceRequest>) -> Reply<proto::TraceReply> {
@@ -216,5 +214,13 @@ impl Rankcast for Calls {
             Answer::Failed(reason) => Err(Status::failed_precondition(reason)),
             other => Err(failure(other)),
         }
+    }
+}
+
+/// The node's status, as JSON.
+pub async fn status(node: &Handle) -> Result<String, Status> {
+    match ask(node, Lane::Mesh, |ticket| api::Request::Status { ticket }).await? {
+        Answer::Status(json) => Ok(json),
+        other => Err(failure(other)),
     }
 }

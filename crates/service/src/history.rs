@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Seek},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     time::{Duration, Instant},
 };
 
@@ -10,7 +11,8 @@ use futures_util::{StreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, batch_record, history_reach};
 use rankcast_history::{Had, Record, Wanted, segment::PREFIX};
 use rankcast_node::{Handle, folder::DATA};
-use rankcast_topology::{Format, Role};
+use rankcast_topology::{Format, Role, StreamId};
+use rankcast_wire::Seq;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
@@ -23,21 +25,22 @@ use crate::bundle::bundled;
 /// The monitor hears of a batch, and from the whole grid, within this time. A trace of a younger one waits for that.
 const TO_HEAR: Duration = Duration::from_secs(3);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
-/// Each search takes a thread, and up to a hundred megabytes.
-static SEARCHES: Semaphore = Semaphore::const_new(4);
+/// Each search takes a thread, and up to a hundred megabytes. An export lasts as long as its reader likes, so traces
+/// have turns of their own.
+static EXPORTS: Semaphore = Semaphore::const_new(4);
+static TRACES: Semaphore = Semaphore::const_new(4);
 
 pub async fn trace(
     node: &Handle,
     proto::TraceRequest { stream, seq }: proto::TraceRequest,
 ) -> Result<proto::TraceReply, Status> {
-    let (wanted, began) = (
-        Wanted { stream: Some(stream), seqs: seq..seq.saturating_add(1), walls: 0..u64::MAX },
-        Instant::now(),
-    );
+    let (wanted, began) =
+        (Wanted { stream: Some(stream), seqs: seq..seq.saturating_add(1), ..Wanted::ALL }, Instant::now());
     loop {
         let (found, mut records) = mpsc::unbounded_channel();
-        let reach =
-            Some(search(node.clone(), wanted.clone(), move |record| found.send(record).is_ok()).await?);
+        let reach = Some(
+            search(node.clone(), &TRACES, wanted.clone(), move |record| found.send(record).is_ok()).await?,
+        );
         let record = records.try_recv().ok();
         let is_settled = record.as_ref().is_some_and(|it| {
             let age = Duration::from_micros(rankcast_node::wall().saturating_sub(it.committed_us));
@@ -55,9 +58,12 @@ pub fn audit(
     request: proto::AuditRequest,
 ) -> BoxStream<'static, Result<proto::AuditReply, Status>> {
     let proto::AuditRequest { stream, from_us, to_us } = request;
-    let wanted = Wanted { stream, seqs: 0..u64::MAX, walls: from_us..to_us.unwrap_or(u64::MAX) };
     let (found, records) = mpsc::channel(256);
-    let searching = tokio::spawn(search(node, wanted, move |record| found.blocking_send(Ok(record)).is_ok()));
+    let searching = tokio::spawn(async move {
+        let (walls, reached) = (from_us..to_us.unwrap_or(u64::MAX), reached(&node).await?);
+        let wanted = Wanted { stream, walls, reached, ..Wanted::ALL };
+        search(node, &EXPORTS, wanted, move |record| found.blocking_send(Ok(record)).is_ok()).await
+    });
     let end = async {
         let reach = searching.await.map_err(|error| Status::internal(error.to_string()))??;
         Ok(proto::AuditReply { records: Vec::new(), reach: Some(reach) })
@@ -69,9 +75,27 @@ pub fn audit(
         .boxed()
 }
 
+/// The number after each stream's newest, as each of its sources and keepers has last told it.
+async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
+    let status: rankcast_protocol::status::Status = serde_json::from_str(&crate::calls::status(node).await?)
+        .map_err(|error| Status::internal(error.to_string()))?;
+    let (mesh, standings) = (
+        node.mesh(),
+        status
+            .nodes
+            .iter()
+            .filter(|node| matches!(node.role, Role::Source | Role::Keeper))
+            .flat_map(|node| &node.streams),
+    );
+    Ok(standings
+        .filter_map(|(name, it)| Some((mesh.stream_named(name)?, it.newest.saturating_add(1))))
+        .collect())
+}
+
 /// Hands over records for as long as `take` says so.
 async fn search(
     node: Handle,
+    turns: &'static Semaphore,
     wanted: Wanted,
     mut take: impl FnMut(proto::BatchRecord) -> bool + Send + 'static,
 ) -> Result<proto::HistoryReach, Status> {
@@ -84,12 +108,11 @@ async fn search(
     } else if mesh.format < Format::Five {
         return Err(Status::failed_precondition("the history needs `format = 5` in the topology"));
     }
-    let _turn = SEARCHES
-        .try_acquire()
-        .map_err(|_| Status::unavailable("this monitor is busy with other searches"))?;
+    let _turn =
+        turns.try_acquire().map_err(|_| Status::unavailable("this monitor is busy with other searches"))?;
     let search = move || {
         let (_turn, files, mut has_found) = (_turn, segments(&node)?, false);
-        let open = |at: usize| (&files[at]).rewind().map(|()| &files[at]);
+        let open = |at: usize| Ok(&files[at]);
         let found = rankcast_history::search((files.len(), open), &mesh, &wanted, |record| {
             has_found = true;
             if take(write(record)) { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
@@ -116,11 +139,17 @@ fn segments(node: &Handle) -> io::Result<Vec<File>> {
         entries.iter().filter(|entry| entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()));
     let mut paths = Vec::from_iter(ours.map(fs::DirEntry::path));
     paths.sort();
-    paths
-        .iter()
-        .map(File::open)
-        .filter(|file| !file.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound))
-        .collect()
+    let mut files = Vec::new();
+    for opened in paths.iter().map(File::open) {
+        let file = match opened {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            opened => opened?,
+        };
+        // A node cuts a removed file short unless it is locked, and may have begun on one that has lost its name.
+        file.lock_shared()?;
+        files.extend((file.metadata()?.nlink() > 0).then_some(file));
+    }
+    Ok(files)
 }
 
 fn write(

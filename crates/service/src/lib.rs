@@ -38,9 +38,10 @@ use crate::{access::Access, listen::Listeners};
 /// which serves the first clients.
 pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    // Log rotation and certificate hooks send SIGHUP, whose default is to end the process.
-    let (stop, mut hangups) =
-        runtime.block_on(async { io::Result::Ok((stop_signal()?, signal(SignalKind::hangup())?)) })?;
+    let stop = runtime.block_on(async {
+        outlive_hangups("restart the node to have it read node.toml and certificates again")?;
+        stop_signal()
+    })?;
     let opened = Folder::open(folder)?;
     let config = opened.config.api.clone();
     let console = opened.config.console.clone();
@@ -56,11 +57,6 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
         // Last, so that a node whose socket answers is wholly ready.
         let listeners = Listeners::bind(folder, &config, access, &node.handle())?;
         node.notify_ready()?;
-        tokio::spawn(async move {
-            while hangups.recv().await.is_some() {
-                tracing::warn!("SIGHUP changes nothing: restart the node to have it read node.toml and certificates again");
-            }
-        });
         tokio::select! {
             served = listeners.serve(node.handle()) => served,
             served = console => Ok(served?),
@@ -81,6 +77,17 @@ pub async fn check(folder: &Path, config: &Config) -> anyhow::Result<()> {
     if let Some(console) = &config.console {
         rankcast_console::check(console, folder).await?;
     }
+    Ok(())
+}
+
+/// Answers each SIGHUP with this `advice`. Log rotation and certificate hooks send it, and its default is to end the process.
+pub fn outlive_hangups(advice: &'static str) -> io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::warn!("SIGHUP changes nothing: {advice}");
+        }
+    });
     Ok(())
 }
 

@@ -255,7 +255,7 @@ mod tests {
             }
         }
         let (files, mut seqs) = (Vec::from_iter(files.into_values()), Vec::new());
-        let all = Wanted { stream: Some("S".into()), seqs: 0..Seq::MAX, walls: 0..u64::MAX };
+        let all = Wanted { stream: Some("S".into()), ..Wanted::ALL };
         let found =
             search((files.len(), |at: usize| Ok(io::Cursor::new(&files[at]))), &me.mesh, &all, |record| {
                 assert_eq!(record.receivers[0].wall, Some(record.seq * 1000));

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rankcast_topology::NodeId;
 use rankcast_wire::{Budget, Extent, Flight, Seq, Time};
 
 use super::{Commits, NOTHING};
@@ -65,10 +66,13 @@ impl Backfill {
         Some(seqs)
     }
 
-    /// Takes the result of a read.
-    pub fn read_done(&mut self, flights: &[Flight]) {
+    /// Takes the result of a read, and the source that committed each flight. Another may have signed it since.
+    pub fn read_done(&mut self, flights: &[Flight], sources: impl IntoIterator<Item = NodeId>) {
         let (&Read::Begun(first), mut commits) = (&self.read, Commits::default()) else { return };
-        flights.iter().for_each(|flight| commits.push(flight, flight.header().wall));
+        flights
+            .iter()
+            .zip(sources)
+            .for_each(|(flight, source)| commits.push(flight, source, flight.header().wall));
         self.read = Read::Done(first, commits);
     }
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::Signed;
+use rankcast_topology::{NodeId, Signed};
 use rankcast_wire::{Flight, FlightHeader, Outbox, Time};
 
 use super::{Served, replica::Replica};
@@ -24,11 +24,11 @@ pub type StoredFlight = (Signed<FlightHeader>, Bytes);
 #[derive(Default)]
 pub struct Endorsing {
     waiting: BTreeMap<u64, (Time, Vec<StoredFlight>)>,
-    ended: Vec<Served>,
+    ended: Vec<(Served, Vec<NodeId>)>,
 }
 
 impl Endorsing {
-    pub fn next_ended(&mut self) -> Option<Served> {
+    pub fn next_ended(&mut self) -> Option<(Served, Vec<NodeId>)> {
         self.ended.pop()
     }
 
@@ -41,6 +41,7 @@ impl Endorsing {
         out: &mut Outbox,
     ) {
         let Some((_, stored)) = self.waiting.remove(&ticket) else { return };
+        let signers = stored.iter().map_while(|(old, _)| Some(old.peek().ok()?.signer)).collect();
         let endorsed = |(new, (old, payloads)): (_, StoredFlight)| {
             let header = FlightHeader::verify(new, &group.mesh, group.id).ok()?;
             let is_same = *header == FlightHeader { signer: header.signer, ..old.peek().ok()? };
@@ -50,7 +51,7 @@ impl Endorsing {
         if flights.is_empty() {
             alarm("its source has not signed it anew. Is a `topology_fork` unmerged?", group, out);
         }
-        self.ended.push(Served { ticket, flights });
+        self.ended.push((Served { ticket, flights }, signers));
     }
 
     /// Gives up on answers that are overdue. It is called at each beat.
@@ -58,7 +59,7 @@ impl Endorsing {
         let now = out.now;
         for (ticket, _) in self.waiting.extract_if(.., |_, (until, _)| *until <= now) {
             alarm(NO_WRITER, group, out);
-            self.ended.push(Served { ticket, flights: Vec::new() });
+            self.ended.push((Served { ticket, flights: Vec::new() }, Vec::new()));
         }
     }
 }

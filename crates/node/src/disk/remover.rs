@@ -2,7 +2,7 @@
 //! about 10 ms, and every keeper does so at the same moment, so a quorum would not hide it.
 
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     io,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -65,6 +65,10 @@ fn run(removals: Receiver<Removal>, spares: &Spares) {
 }
 
 fn free(file: File) {
+    // A reader that needs a file whole locks it, and frees it by closing it.
+    if let Err(TryLockError::WouldBlock) = file.try_lock() {
+        return;
+    }
     // A file that has another name, as in a backup of hard links, must stay whole.
     let len = file.metadata().ok().filter(|file| file.nlink() == 0).map_or(0, |file| file.len());
     for steps in (1..len.div_ceil(STEP_BYTES)).rev() {
@@ -79,6 +83,17 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_removed_file_stays_whole_for_a_reader_that_has_locked_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("read");
+        let reader = File::create(&path).unwrap();
+        reader.set_len(3 * STEP_BYTES).unwrap();
+        reader.lock_shared().unwrap();
+        free(unlink(&path).unwrap().unwrap());
+        assert_eq!(reader.metadata().unwrap().len(), 3 * STEP_BYTES);
+    }
 
     #[test]
     fn a_removed_file_shrinks_unless_it_has_another_name() {

@@ -32,7 +32,9 @@ impl Keeper {
 
     fn served(&mut self, served: Option<Served>, out: &mut Outbox) {
         match served {
-            Some(Served { ticket: BACKFILL, flights }) => self.backfill.read_done(&flights),
+            Some(Served { ticket: BACKFILL, flights }) => {
+                self.backfill.read_done(&flights, flights.iter().map(|flight| flight.header().signer))
+            }
             Some(Served { ticket, flights }) => self.order.read_done(ticket, &flights, out),
             None => {}
         }
@@ -84,8 +86,11 @@ impl Machine for Keeper {
             self.order.set_due(self.log.due().unwrap_or(extent.oldest));
             self.order.set_extent(extent, self.log.history(), vote, io);
         }
-        while let Some(served) = self.log.next_endorsed() {
-            self.served(Some(served), io);
+        while let Some((served, signers)) = self.log.next_endorsed() {
+            match served.ticket {
+                BACKFILL => self.backfill.read_done(&served.flights, signers),
+                _ => self.served(Some(served), io),
+            }
         }
         while let Some(read) = self.order.next_read() {
             let served = self.log.read(read.ticket, read.seqs, io);

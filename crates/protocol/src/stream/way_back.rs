@@ -92,7 +92,7 @@ impl Host for Source {
         for flight in self.commits.drain(..) {
             tally.committed(&flight, out.now);
             if desk.is_watched() {
-                commits.push(&flight, out.wall);
+                commits.push(&flight, flight.header().signer, out.wall);
             }
         }
         let has_expired = |seq| self.writer.extent().is_some_and(|log| seq < log.oldest);

@@ -60,6 +60,9 @@ enum Format {
 /// In Unix microseconds.
 fn parse_time(text: &str) -> Result<u64, &'static str> {
     let text = text.trim();
+    if text.contains('[') && text.parse::<Timestamp>().is_err() {
+        return Err("a zone's name is not read: write its offset, as in 2027-01-08T14:30:00+01:00");
+    }
     let ago = || {
         Timestamp::now()
             .checked_sub(humantime::parse_duration(text.trim_end_matches("ago").trim()).ok()?)
@@ -101,7 +104,12 @@ pub fn run(args: Args) -> Result<()> {
     })?;
     eprintln!("{}", describe(&reach));
     for it in &reach.lacking {
-        eprintln!("It has no record of {}/{} to {} within this time.", it.stream, it.first, it.next - 1);
+        eprintln!(
+            "It has no record of {}/{} to {}, which may be from this time.",
+            it.stream,
+            it.first,
+            it.next - 1
+        );
     }
     ensure!(!reach.damaged, "the export may be incomplete");
     Ok(())
@@ -142,11 +150,17 @@ fn as_text(name: &str) -> Cow<'_, str> {
     let letters = name.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default().to_lowercase();
     let is_value =
         letters.is_empty() || letters.len() >= 3 && WORDS.split(' ').any(|word| word.starts_with(&letters));
+    // A terminal would act on these.
+    let is_unprintable = |it: char| it.is_control() && !it.is_ascii_whitespace();
     let splits = |it: char| it == ';' || it.is_control();
     if !is_value && !name.contains(splits) {
         return name.into();
     }
-    name.split_inclusive(splits).flat_map(|part| ["'", part]).collect()
+    name.split_inclusive(splits)
+        .flat_map(|part| ["'", part])
+        .collect::<String>()
+        .replace(is_unprintable, "\u{fffd}")
+        .into()
 }
 
 #[cfg(test)]
@@ -165,7 +179,12 @@ mod tests {
             assert_eq!(parse_time(text), Ok(1_799_366_400_000_000), "{text}");
         }
         assert!(parse_time("2h ago").unwrap() + 7_200_000_000 <= parse_time("now").unwrap());
-        assert!(["", "yesterday", "2027-02-30", "99999999999999"].map(parse_time).iter().all(Result::is_err));
+        assert!(
+            ["", "yesterday", "2027-02-30", "99999999999999", "2027-01-08T01:00[Europe/Berlin]"]
+                .map(parse_time)
+                .iter()
+                .all(Result::is_err)
+        );
     }
 
     #[test]
@@ -173,6 +192,7 @@ mod tests {
         for name in ["=1+1", "+A1", "-2", "@SUM(A1)", " =1", "007", "1e5", "mar-1", "TRUE"] {
             assert_eq!(as_text(name), format!("'{name}"));
         }
+        assert!(!as_text("a\x1b[2J").contains('\x1b'));
         assert_eq!(
             ["a;=1", "uw-17", "Öst", "marburg-2"].map(as_text),
             ["'a;'=1", "uw-17", "Öst", "marburg-2"]

@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rankcast_client::{Client, Event, Kind, Publisher, Start, Subscriber, Unconfirmed, Wait, clock};
+use rankcast_client::{Event, Kind, Publisher, Start, Subscriber, Unconfirmed, Wait, clock};
 use rankcast_files::{CONSUMER, Inbox, Outgoing, Piece};
 use tokio::{task::spawn_blocking, time::interval};
 use tracing::warn;
 
-use crate::{block_on, connect::TlsArgs};
+use crate::{block_on, connect::TlsArgs, connector};
 
 /// The reply to a file's last piece, unless that says what went wrong.
 const IN_PLACE: &str = "the file is in place";
@@ -112,21 +112,29 @@ async fn send(args: Send) -> Result<()> {
 async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
     let cannot_write = || format!("cannot write in {}", folder.display());
     let receivers = tls.endpoints(&receiver, &[])?;
-    let node = Client::connect(&receivers[0]).await?.describe().await?;
-    ensure!(node.role == "receiver", "{} is a {}; receive files at a receiver", node.node, node.role);
+    let mut described = connector::watch_receiver(&receivers[0]).await?;
     let mut inbox = Inbox::open(&folder).with_context(cannot_write)?;
-    let mut subscriber =
-        Subscriber::new(receivers, node.streams.into_iter().map(Start::Oldest)).named(CONSUMER);
-    let (mut stop, mut syncs) = (std::pin::pin!(rankcast_service::stop_signal()?), interval(SYNC_EVERY));
+    let subscribe = |streams: &[String]| {
+        Subscriber::new(receivers.clone(), streams.iter().cloned().map(Start::Oldest)).named(CONSUMER)
+    };
+    let mut streams = described.borrow().streams.clone();
+    let mut subscriber = subscribe(&streams);
+    let (mut stop, mut syncs) = (std::pin::pin!(connector::stop_signal()?), interval(SYNC_EVERY));
     let mut is_stopped = false;
     while !is_stopped {
+        let mut has_new_stream = false;
         let event = tokio::select! {
             () = &mut stop => { is_stopped = true; None }
             _ = syncs.tick() => None,
+            Ok(()) = described.changed() => {
+                let before = std::mem::replace(&mut streams, described.borrow().streams.clone());
+                has_new_stream = streams.iter().any(|stream| !before.contains(stream));
+                None
+            }
             event = subscriber.next() => Some(event?),
         };
         // Unless a file's end is on the receiver's disk, a crash could put that file back over a later one.
-        let mut must_flush = is_stopped;
+        let mut must_flush = is_stopped || has_new_stream;
         match event {
             None => {}
             Some(Event { stream, kind: Kind::Batch(batch) }) => {
@@ -162,6 +170,9 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
         subscriber.ack()?;
         if must_flush {
             _ = subscriber.flush().await.inspect_err(|why| warn!("the next start may repeat files: {why}"));
+        }
+        if has_new_stream {
+            subscriber = subscribe(&streams);
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use clap::ArgGroup;
 use rankcast_gateway::{master, rtu};
 use rankcast_topology::text;
 
-use crate::{block_on, connect::TlsArgs};
+use crate::{block_on, connect::TlsArgs, connector};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -47,13 +47,17 @@ pub fn run(Args::Iec104(args): Args) -> Result<()> {
     let serve = async {
         match (args.listen.zip(args.stations), args.connect) {
             (Some((address, stations)), _) => {
-                master::run(nodes, &address, &text::read(&stations)?, args.valid_for).await
+                let source = connector::watch_nodes(nodes.clone(), Default::default());
+                master::run(nodes, source, &address, &text::read(&stations)?, args.valid_for).await
             }
-            (_, address) => rtu::run(nodes.remove(0), &address.expect("one side is required")).await,
+            (_, address) => {
+                let described = connector::watch_receiver(&nodes[0]).await?;
+                rtu::run(nodes.remove(0), described, &address.expect("one side is required")).await
+            }
         }
     };
     block_on(async {
-        let stop = rankcast_service::stop_signal()?;
+        let stop = connector::stop_signal()?;
         tokio::select! {
             ended = serve => ended,
             () = stop => Ok(()),

@@ -26,10 +26,7 @@ fn records(rig: &mut Rig) -> Vec<Record> {
         other => panic!("{other:?}"),
     };
     let (segments, mut records): (Vec<Bytes>, _) = (names.into_iter().map(read).collect(), Vec::new());
-    let (open, all) = (
-        |at: usize| Ok(Cursor::new(&segments[at])),
-        Wanted { stream: None, seqs: 0..u64::MAX, walls: 0..u64::MAX },
-    );
+    let (open, all) = (|at: usize| Ok(Cursor::new(&segments[at])), Wanted::ALL);
     let found = search((segments.len(), open), &rig.mesh, &all, |record| {
         records.push(record);
         Ok(())

@@ -1,0 +1,110 @@
+//! Which command an RTU's answer is for.
+//!
+//! IEC 104 numbers no command: an answer only repeats the command's contents, and may come late or out of turn. So the answers
+//! to equal commands are held until each command has had one, and are certain only if they agree.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::{
+    asdu::{Asdu, cause},
+    message::Ticket,
+};
+
+/// The commands that await one kind of answer: a confirmation, or a termination.
+#[derive(Default)]
+pub struct Awaited {
+    by_subject: HashMap<Vec<u8>, Equals>,
+    /// Originators are optional, and an RTU without them answers with 0.
+    knows_originators: bool,
+}
+
+/// A command that awaits no more.
+pub struct Settled {
+    pub ticket: Ticket,
+    /// Its answer, if the RTU answered in turn.
+    pub answer: Asdu,
+    /// Whether it had that answer in whatever order the RTU answered.
+    pub is_certain: bool,
+}
+
+/// Commands with one [`Asdu::subject`], and the answers that may be for several of them. Both are oldest first.
+#[derive(Default)]
+struct Equals {
+    commands: Vec<(Ticket, Asdu)>,
+    answers: Vec<Asdu>,
+}
+
+/// What an answer says of its command, besides the subject.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Clue {
+    originator: Option<u8>,
+    /// Another cause rules out no deactivation, as some RTUs confirm those as they do activations.
+    is_deactivation: bool,
+}
+
+impl Clue {
+    fn of(answer: &Asdu, knows_originators: bool) -> Self {
+        Self {
+            originator: knows_originators.then_some(answer.originator()),
+            is_deactivation: answer.cause() == cause::DEACTIVATION_CONFIRMATION,
+        }
+    }
+
+    fn fits(self, command: &Asdu) -> bool {
+        self.originator.is_none_or(|originator| originator == command.originator())
+            && (!self.is_deactivation || command.cause() == cause::DEACTIVATION)
+    }
+}
+
+impl Awaited {
+    /// The RTU is being given this command.
+    pub fn expect(&mut self, ticket: Ticket, command: &Asdu) {
+        self.by_subject.entry(command.subject()).or_default().commands.push((ticket, command.clone()));
+    }
+
+    /// Takes an answer. One that fits no command, as a local panel's does, is dropped.
+    pub fn hear(&mut self, answer: Asdu) -> Vec<Settled> {
+        self.knows_originators |= answer.originator() != 0;
+        let clue = Clue::of(&answer, self.knows_originators);
+        self.settle_after(answer.subject(), |equals| {
+            if equals.commands.iter().any(|(_, command)| clue.fits(command)) {
+                equals.answers.push(answer);
+            }
+        })
+    }
+
+    /// This command will get no answer, so any that are held are other commands'.
+    pub fn withdraw(&mut self, ticket: Ticket, command: &Asdu) -> Vec<Settled> {
+        self.settle_after(command.subject(), |equals| equals.commands.retain(|(other, _)| *other != ticket))
+    }
+
+    fn settle_after(&mut self, subject: Vec<u8>, change: impl FnOnce(&mut Equals)) -> Vec<Settled> {
+        let Some(mut equals) = self.by_subject.remove(&subject) else { return Vec::new() };
+        change(&mut equals);
+        let settled = std::iter::from_fn(|| equals.settle(self.knows_originators)).flatten().collect();
+        if !equals.commands.is_empty() {
+            self.by_subject.insert(subject, equals);
+        }
+        settled
+    }
+}
+
+impl Equals {
+    /// Takes out the answers with one clue, if they are as many as the commands that they fit.
+    fn settle(&mut self, knows_originators: bool) -> Option<Vec<Settled>> {
+        let clue_of = |answer: &Asdu| Clue::of(answer, knows_originators);
+        let clue = BTreeSet::from_iter(self.answers.iter().map(clue_of)).into_iter().find(|&clue| {
+            let commands = self.commands.iter().filter(|(_, command)| clue.fits(command));
+            commands.count() <= self.answers.iter().filter(|answer| clue_of(answer) == clue).count()
+        })?;
+        let answers = Vec::from_iter(self.answers.extract_if(.., |answer| clue_of(answer) == clue));
+        let is_certain = answers.iter().all(|answer| answer.is_negative() == answers[0].is_negative());
+        let commands = self.commands.extract_if(.., |(_, command)| clue.fits(command));
+        Some(
+            commands
+                .zip(answers)
+                .map(|((ticket, _), answer)| Settled { ticket, answer, is_certain })
+                .collect(),
+        )
+    }
+}

@@ -1,0 +1,71 @@
+//! When a master's gateway may send, so that its batches wait here and not at the source.
+//!
+//! In the source's queue, a burst's first batches would all go ahead of its second ones, and no command would finish in time.
+
+use std::time::Duration;
+
+/// What a source admits (docs/planning.md, "Overload"): so many times the declared rate, and so many batches at once.
+const SLACK: f64 = 1.2;
+const BURST: u32 = 32;
+
+/// Its times are on [`rankcast_client::clock::now`].
+#[derive(Default)]
+pub struct Pace {
+    /// When the stream will have had room for all that is booked.
+    booked_until: Duration,
+    /// How long tickets have lately taken to come.
+    round_trip: Duration,
+}
+
+impl Pace {
+    /// Books a command's two batches, and returns when to send the first. There is no room if it would then be too late for
+    /// a command that `came` at that time. A `rate` of 0 is unknown.
+    pub fn admit(
+        &mut self,
+        rate: u32,
+        came: Duration,
+        valid_for: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
+        let latest = (came + valid_for).saturating_sub((2 * self.round_trip).max(valid_for / 10));
+        (self.opens(rate, now) <= latest.max(now)).then(|| self.book(2, rate, now))
+    }
+
+    /// Books so many batches behind all others, and returns when to send the first.
+    pub fn book(&mut self, batches: u32, rate: u32, now: Duration) -> Duration {
+        let start = self.opens(rate, now);
+        self.booked_until = self.booked_until.max(now) + batches * gap(rate);
+        start
+    }
+
+    /// A ticket has come after so long.
+    pub fn measure(&mut self, round_trip: Duration) {
+        self.round_trip = (7 * self.round_trip + round_trip) / 8;
+    }
+
+    fn opens(&self, rate: u32, now: Duration) -> Duration {
+        self.booked_until.saturating_sub((BURST - 2) * gap(rate)).max(now)
+    }
+}
+
+fn gap(rate: u32) -> Duration {
+    Duration::from_secs(1).checked_div(rate).unwrap_or_default().div_f64(SLACK)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_admitted_as_far_as_the_stream_has_room_before_its_round_trips() {
+        let (now, valid_for) = (Duration::from_secs(100), Duration::from_secs(3));
+        for (rate, round_trip_ms, room) in [(1, 0, 17), (100, 0, 178), (100, 1000, 76), (2000, 0, 3256)] {
+            let mut pace = Pace::default();
+            (0..100).for_each(|_| pace.measure(Duration::from_millis(round_trip_ms)));
+            let starts = Vec::from_iter((0..9000).filter_map(|_| pace.admit(rate, now, valid_for, now)));
+            assert!(starts.len().abs_diff(room) <= 1 && starts.is_sorted(), "{} at {rate}", starts.len());
+            let later = now + Duration::from_secs(30);
+            assert_eq!(pace.admit(rate, later, valid_for, later), Some(later));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Which of a stream's numbers a search must account for, and which of those have no record.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use rankcast_wire::{Seq, era_of, era_start};
+
+use crate::historian::span;
+
+/// A batch without a record has no time, so it may be in any span that the records on either side of it do not rule out.
+#[derive(Default)]
+pub(crate) struct Coverage {
+    pub recorded: RangeSet<Seq>,
+    /// Those that the search has handed over.
+    pub taken: RangeSet<Seq>,
+    /// The numbers that are known to have been given out.
+    used: RangeSet<Seq>,
+    /// The last number that is known to be from before the span, and the first from after it.
+    before: Seq,
+    after: Option<Seq>,
+}
+
+impl Coverage {
+    /// Notes records of these numbers, with these times, in a search for the `wanted` times.
+    pub fn record(&mut self, seqs: &Range<Seq>, walls: &Range<u64>, wanted: &Range<u64>) {
+        self.recorded.insert(seqs.clone());
+        self.reach(seqs.end);
+        if walls.start < wanted.start {
+            self.before = self.before.max(seqs.start);
+        }
+        if walls.end > wanted.end {
+            self.after = Some(self.after.unwrap_or(Seq::MAX).min(seqs.end - 1));
+        }
+    }
+
+    /// Notes that its era has used every number below `next`.
+    pub fn reach(&mut self, next: Seq) {
+        self.used.extend(Some(era_start(era_of(next))..next).filter(|seqs| !seqs.is_empty()));
+    }
+
+    /// The `wanted` numbers that may be from within the span, and have no record.
+    pub fn lacking(&self, wanted: &Range<Seq>) -> Vec<Range<Seq>> {
+        // A step of a wall clock may have turned the ends round, or put batches beyond them.
+        let after = self.after.unwrap_or(Seq::MAX);
+        let between = self.before.min(after)..self.before.max(after);
+        let within = span(self.taken.iter().cloned().chain([between])).unwrap_or_default();
+        let known = &self.recorded | &self.taken;
+        let owed = self.used.iter().map(|used| {
+            used.start.max(within.start).max(wanted.start)..used.end.min(within.end).min(wanted.end)
+        });
+        owed.filter(|seqs| !seqs.is_empty()).flat_map(|seqs| Vec::from_iter(known.gaps(&seqs))).collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! An export accounts for every number of its time, or fails.
+
+use std::{fs::File, io::Write, ops::Range};
+
+use rankcast_history::{
+    Wanted,
+    message::{Commit, Entry},
+    search,
+    segment::{self, Block, Label},
+};
+use rankcast_topology::{NodeId, Sample, StreamId};
+use rankcast_wire::{Seq, encode, era_start};
+
+const STREAM: StreamId = StreamId(0);
+
+/// A segment with these batches, each row at its time and with a block of marks.
+fn history(commits: impl IntoIterator<Item = (Range<Seq>, u64)>) -> File {
+    let mut file = tempfile::tempfile().unwrap();
+    for (seqs, wall) in commits {
+        let entry = |request| Entry {
+            publisher: None,
+            request,
+            bytes: 1,
+            hash: Default::default(),
+            to: Default::default(),
+        };
+        let commit =
+            Commit { first: seqs.start, source: NodeId(0), wall, batches: seqs.clone().map(entry).collect() };
+        let label = Label::Commits(STREAM, seqs.clone(), wall..wall + 1);
+        file.write_all(&segment::write(&label, &Block::Commits(vec![encode(&commit)]))).unwrap();
+        file.write_all(&segment::write(&Label::Marks(STREAM, seqs), &Block::Marks(Vec::new()))).unwrap();
+    }
+    file
+}
+
+/// The numbers exported, and the first and last of each row that is lacking.
+type Export = (Vec<Seq>, Vec<(Seq, Seq)>);
+
+fn export(file: &File, wanted: Wanted, mut meanwhile: impl FnMut()) -> std::io::Result<Export> {
+    let (mesh, mut seqs) = (Sample::new().stream("s", &["r"]).mesh(), Vec::new());
+    let found = search((1, |_| Ok(file)), &mesh, &wanted, |record| {
+        meanwhile();
+        seqs.push(record.seq);
+        Ok(())
+    })?;
+    Ok((seqs, found.lacking.into_iter().map(|(_, seqs)| (seqs.start, seqs.end - 1)).collect()))
+}
+
+fn between(file: &File, walls: Range<u64>) -> Export {
+    export(file, Wanted { walls, ..Wanted::ALL }, || {}).unwrap()
+}
+
+fn long() -> File {
+    history((0..2000).map(|row| (50 * row + 1..50 * row + 51, row)))
+}
+
+#[test]
+fn a_long_export_from_one_open_file_is_whole() {
+    let (seqs, lacking) = between(&long(), 0..u64::MAX);
+    assert!(seqs.iter().copied().eq(1..=100_000) && lacking.is_empty(), "{}", seqs.len());
+}
+
+#[test]
+fn an_export_fails_if_its_file_is_cut_short_meanwhile() {
+    let file = long();
+    assert!(export(&file, Wanted::ALL, || file.set_len(1 << 20).unwrap()).is_err());
+}
+
+#[test]
+fn batches_without_a_record_are_listed_by_each_export_that_they_may_belong_to() {
+    let file = history([(3..4, 100), (4..5, 200), (9..10, 800), (10..11, 900)]);
+    assert_eq!(between(&file, 150..500), (vec![4], vec![(5, 8)]));
+    assert_eq!(between(&file, 400..600), (vec![], vec![(5, 8)]));
+    assert_eq!(between(&file, 500..850), (vec![9], vec![(5, 8)]));
+    assert_eq!(between(&file, 850..950), (vec![10], vec![]));
+    assert_eq!(between(&file, 0..150), (vec![3], vec![(1, 2)]));
+    let last =
+        |walls| export(&file, Wanted { walls, reached: vec![(STREAM, 14)], ..Wanted::ALL }, || {}).unwrap();
+    assert_eq!([last(950..999), last(850..890)], [(vec![], vec![(11, 13)]), (vec![], vec![])]);
+}
+
+#[test]
+fn the_unrecorded_start_of_an_era_is_listed() {
+    let first = era_start(1);
+    let file = history([(1..3, 100), (first + 2..first + 3, 200)]);
+    assert_eq!(between(&file, 0..999).1, [(first, first + 1)]);
+}
+
+#[test]
+fn a_batch_that_was_recorded_with_two_times_is_in_one_of_two_adjoining_exports() {
+    let file = history([(1..2, 101), (1..2, 99)]);
+    assert_eq!([between(&file, 0..100), between(&file, 100..200)], [(vec![], vec![]), (vec![1], vec![])]);
+}

@@ -1,0 +1,234 @@
+"""The gateways, `file` and the history, through bursts, switchovers, signals and changes."""
+
+import json
+import shutil
+import signal
+import socket
+import struct
+import time
+from pathlib import Path
+
+from grid import RANKCAST, eventually
+from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
+
+RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
+
+
+def working_plant(grid):
+    plant, master = Plant(grid), BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    plant.operated.clear()
+    return plant, master
+
+
+def send(grid, name, contents=b"new", source="source-1"):
+    (grid / name).write_bytes(contents)
+    return grid.run("file", "send", source, name, "--wait", "receiver-1", "--timeout", "30s")
+
+
+def mounting(line):
+    return ["unshare", "--mount", "sh", "-c", f'mount {line} && exec "$@"', "-"]
+
+
+class BareRtu:
+    """Takes the plant's RTU's place, and answers only when told to."""
+
+    def __init__(self, plant):
+        plant.rtu.stop()
+        with socket.create_server(("127.0.0.1", 2405)) as server:
+            self.socket, self.sent, self.received = server.accept()[0], 0, 0
+        self.socket.settimeout(30)
+        self.input = self.socket.makefile("rb")
+        self.input.read(6)
+        self.socket.sendall(b"\x68\x04\x0b\0\0\0")
+        eventually("the new RTU", lambda: plant.log("rtu").count("connected to") == 2)
+
+    def take(self):
+        while not (asdu := self.input.read(self.input.read(2)[1])[4:]):
+            pass
+        self.received += 2
+        self.socket.sendall(struct.pack("<BBHH", 0x68, 4, 1, self.received))
+        return asdu
+
+    def answer(self, asdu, cause):
+        head = struct.pack("<BBHH", 0x68, 4 + len(asdu), self.sent, self.received)
+        self.socket.sendall(head + asdu[:2] + bytes([cause]) + asdu[3:])
+        self.sent += 2
+
+
+def test_a_second_masters_command_does_not_overtake_the_firsts(grid):
+    (plant, first), second = working_plant(grid), BareMaster()
+    (grid / "between").touch()
+    for value in range(1, 11, 2):
+        grid.nodes["receiver-1"].send_signal(signal.SIGSTOP)
+        first.send(value)
+        time.sleep(0.2)
+        # After another batch, the first command's ticket is asked for later than the second's.
+        grid.ok("file", "send", "source-1", "between")
+        time.sleep(0.5)
+        second.send(value + 1)
+        time.sleep(0.3)
+        grid.nodes["receiver-1"].send_signal(signal.SIGCONT)
+        first.answer(), second.answer()
+        time.sleep(1)
+    assert plant.operated and plant.operated == sorted(plant.operated)
+
+
+def test_an_unanswered_command_costs_no_other_its_answer_and_lends_it_none(grid):
+    plant, master = working_plant(grid)
+    rtu = BareRtu(plant)
+    master.send(1)
+    slow = rtu.take()
+    time.sleep(7)
+    master.send(2)
+    later = rtu.take()
+    eventually("the doubt", lambda: "in doubt" in plant.log("master"))
+    rtu.answer(slow, CONFIRMED | NEGATIVE)
+    rtu.answer(later, CONFIRMED)
+    assert master.answer() == CONFIRMED
+
+
+def test_a_burst_beyond_the_streams_rate_operates_its_first_commands_and_refuses_the_rest(grid):
+    plant = Plant(grid)
+    grid.edit("rate = 2000", "rate = 20")
+    grid.ok("topology", "apply", "--yes", "--all")
+    plant.restart("master")
+    master = BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    for value in range(1, 1001):
+        master.send(value)
+    causes = [master.answer() for _ in range(1000)]
+    # At three batches each, the declared rate carries 20 within their 3 s.
+    assert len(plant.operated) - 1 == causes.count(CONFIRMED) >= 16
+    assert plant.operated == sorted(plant.operated)
+
+
+def test_a_removed_stations_commands_cost_no_other_station_its_own(grid):
+    plant, master = working_plant(grid)
+    grid.kill("receiver-2")
+    tables = (grid / "topology.toml").read_text().split("\n[[")
+    (grid / "topology.toml").write_text("\n[[".join(it for it in tables if '"receiver-2"' not in it))
+    grid.ok("topology", "apply", "--yes", "--via", "source-1")
+    # The gateway asks for the topology's version once a second.
+    time.sleep(5)
+    for value in range(1, 41):
+        master.send(value, station=17 if value % 10 else 18)
+    assert [master.answer() for _ in range(40)].count(CONFIRMED) == len(plant.operated) == 36
+
+
+def test_a_stations_receiver_may_be_written_in_any_case(grid):
+    plant = Plant(grid)
+    grid.edit("receiver-1", "Receiver-1", "stations.csv")
+    plant.restart("master")
+    eventually("a confirmation", lambda: BareMaster().set(1) == CONFIRMED)
+
+
+def test_an_unlisted_stations_interrogation_is_refused(grid):
+    _, master = working_plant(grid)
+    master.socket.sendall(
+        struct.pack("<BBHHBBHH3xB", 0x68, 14, master.sent, master.received, 100, 1, 6, 99, 20)
+    )
+    assert master.answer() == 46 | NEGATIVE
+
+
+def test_a_gateway_that_runs_out_of_descriptors_goes_on(grid):
+    plant = Plant(grid)
+    plant.gateways["master"].kill()
+    plant.gateways["master"].wait()
+    with (grid / "master.log").open("w") as log:
+        command = ["prlimit", "--nofile=50", RANKCAST, "gateway", "iec104", *SIDES["master"].split()]
+        grid.process(command, stderr=log)
+    eventually("the gateway", lambda: "listening" in plant.log("master"))
+    crowd = [socket.create_connection(("127.0.0.1", 2404)) for _ in range(50)]
+    eventually("the lack", lambda: "Too many open files" in plant.log("master"))
+    for connection in crowd:
+        connection.close()
+    eventually("a confirmation", lambda: BareMaster().set(1) == CONFIRMED)
+
+
+def test_connectors_outlive_a_hangup(grid):
+    # A runner under `nohup` would hand its own indifference on.
+    grid.stack.callback(signal.signal, signal.SIGHUP, signal.signal(signal.SIGHUP, signal.SIG_DFL))
+    plant, master = working_plant(grid)
+    connectors = [grid.process(RECEIVE), *plant.gateways.values()]
+    assert send(grid, "before").returncode == 0
+    for connector in connectors:
+        connector.send_signal(signal.SIGHUP)
+    eventually("a confirmation", lambda: master.set(1) == CONFIRMED)
+    assert send(grid, "after").returncode == 0
+
+
+def test_connectors_read_a_stream_that_is_added_while_they_run(grid):
+    plant, _ = working_plant(grid)
+    grid.process(RECEIVE)
+    assert send(grid, "before").returncode == 0
+    new = ["source-2", "keeper-4", "keeper-5", "keeper-6"]
+    with (grid / "topology.toml").open("a") as file:
+        file.write(f'\n[[stream]]\nname = "south"\nsources = {new[:1]}\nkeepers = {new[1:]}\nrate = 100\n')
+        for at, name in enumerate(new):
+            key = grid.ok("keygen", "node", name).strip()
+            file.write(f'[[node]]\nname = "{name}"\nrole = "{name[:-2]}"\n')
+            file.write(f'key = "{key}"\naddress = "127.0.0.1:{7500 + at}"\n')
+            for other in [*new[:at], "relay-1", "relay-2"]:
+                file.write(f'[[link]]\nname = "{name}--{other}"\nends = {[name, other]}\n')
+    grid.ok("topology", "apply", "--via", "monitor", "--yes")
+    for name in new:
+        shutil.copy(grid / "topology.signed", grid / name)
+    grid.start(*new)
+    assert send(grid, "after", source="source-2").returncode == 0
+    plant.gateways["master"].kill()
+    plant.gateways["master"].wait()
+    with (grid / "master.log").open("w") as log:
+        grid.process([RANKCAST, "gateway", "iec104", "source-2", *SIDES["master"].split()[3:]], stderr=log)
+    eventually("the gateway", lambda: "listening" in plant.log("master"))
+    eventually("a confirmation", lambda: BareMaster().set(1) == CONFIRMED)
+
+
+def test_a_file_that_cannot_be_replaced_holds_up_no_other(grid):
+    grid.init()
+    grid.start()
+    (grid / "inbox").mkdir()
+    (grid / "inbox/fixed").write_text("old")
+    grid.process([*mounting("--bind inbox/fixed inbox/fixed"), *RECEIVE])
+    assert "cannot be put in place" in send(grid, "fixed").stderr
+    assert send(grid, "other").returncode == 0
+
+
+def test_an_interrupted_files_draft_gives_way_to_its_retry(grid):
+    grid.init(rate=50)
+    grid.start()
+    (grid / "inbox").mkdir()
+    receiver = grid.process([*mounting("-t tmpfs -o size=30m none inbox"), *RECEIVE])
+    inbox, firmware = Path(f"/proc/{receiver.pid}/cwd/inbox"), bytes(31_000_000)
+    (grid / "firmware").write_bytes(firmware)
+    sender = grid.process([RANKCAST, "file", "send", "source-1", "firmware"])
+    eventually("a draft", lambda: any(draft.stat().st_size > 1_000_000 for draft in inbox.iterdir()))
+    sender.kill()
+    sender.wait()
+    assert send(grid, "firmware", firmware).returncode == 0
+
+
+def test_a_job_may_have_more_files_than_descriptors(grid):
+    grid.init()
+    grid.start()
+    names = [f"{at}.set" for at in range(100)]
+    for name in names:
+        (grid / name).write_text("x")
+    sent = grid.run("file", "send", "source-1", *names, under=["prlimit", "--nofile=50"])
+    assert sent.stdout.count("committed") == 100, sent.stderr
+
+
+def test_the_history_names_a_revoked_source_for_what_it_committed(grid):
+    grid.init()
+    grid.start(*set(grid.names()) - {"monitor"})
+    grid.publish("the thief's")
+    grid.ok("takeover", "standby-1")
+    text = (grid / "topology.toml").read_text()
+    old = text.split('name = "source-1"\n')[1].split('key = "')[1][:64]
+    new = grid.ok("keygen", "rotate", "source-1").strip()
+    lines = [line for line in text.replace(old, new).splitlines() if not line.startswith("revoked")]
+    (grid / "topology.toml").write_text("\n".join([f'revoked = ["{old}"]', *lines]))
+    grid.ok("topology", "apply", "--yes", "--via", "standby-1")
+    grid.start("monitor")
+    eventually("the record", lambda: grid.run("trace", "monitor", "north/1").returncode == 0)
+    assert json.loads(grid.ok("trace", "monitor", "north/1", "--json"))["source"] == "source-1"
