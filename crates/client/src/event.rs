@@ -79,6 +79,8 @@ pub enum GapCause {
     /// No number is skipped, but the position came with no history. So nothing shows that what the subscriber took before
     /// it is what the log holds.
     Unvouched,
+    /// They name their addressees by ids that topologies disagree about, so they may or may not be for this receiver.
+    Ambiguous,
 }
 
 /// How current a subscription is.
@@ -103,6 +105,7 @@ impl Event {
             event::Kind::Gap(gap) => {
                 let cause = match gap.cause() {
                     _ if gap.first == gap.next => GapCause::Unvouched,
+                    _ if gap.ambiguous => GapCause::Ambiguous,
                     _ if gap.diverged => GapCause::Diverged,
                     gap::Cause::Expired => GapCause::Expired,
                     gap::Cause::LogRestarted => GapCause::LogRestarted,

@@ -236,8 +236,11 @@ impl Shared {
 
     /// Removes the gap of the same cause that `entry` carries on from. Gaps need no credit, and would pile up.
     fn fold_into(&mut self, entry: &mut Entry) {
-        if let Delivery::Gap { seqs, cause: cause @ (GapCause::Expired | GapCause::Passed), .. } =
-            &mut entry.delivery
+        if let Delivery::Gap {
+            seqs,
+            cause: cause @ (GapCause::Expired | GapCause::Passed | GapCause::Ambiguous),
+            ..
+        } = &mut entry.delivery
             && let Some(at) = self.entries.iter().rposition(|(_, other)| other.stream == entry.stream)
             && let Delivery::Gap { seqs: earlier, cause: earlier_cause, .. } = &self.entries[at].1.delivery
             && earlier_cause == cause

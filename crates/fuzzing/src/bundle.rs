@@ -17,6 +17,9 @@ static KEYS: LazyLock<StreamKeys> = LazyLock::new(|| {
     sample.mesh().stream_keys(StreamId(0), &Sample::key("s"))
 });
 
+static MESH: LazyLock<rankcast_topology::Mesh> =
+    LazyLock::new(|| Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh());
+
 /// Every third batch is sealed.
 static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
     let (mesh, mut packer) = (Sample::new().stream("s", &["r"]).mesh(), Packer::new(Format::Five));
@@ -29,9 +32,12 @@ static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
             epoch: None,
             valid_for_ms: (nth > 3).then_some(500),
             made: None,
-            to: Addressees::only((0..20).step_by(usize::from(nth) + 1).map(NodeId)).expect("they are few"),
+            to: Vec::new(),
             payload: vec![nth; 5].into(),
-        });
+        })
+        .addressed(
+            Addressees::only((0..20).step_by(usize::from(nth) + 1).map(NodeId)).expect("they are few"),
+        );
         packer.push(if nth % 3 == 0 { batch.sealed(&KEYS, u64::from(nth) + 1, [nth; 8]) } else { batch });
     }
     let header = FlightHeader {
@@ -70,7 +76,8 @@ pub fn run(data: &[u8]) {
     (header.generations[0].len, header.generations[0].hash) = (data.len() as u32, batch_hash(data));
     let header = Verified::sign(header, &Sample::key("s"));
     if let Some(generation) = Generation::verify(&header, 0, Bytes::copy_from_slice(data)) {
-        let read = generation.batches().inspect(|batch| _ = (batch.is_for(NodeId(9)), batch.attestation()));
+        let read =
+            generation.batches().inspect(|batch| _ = (batch.is_for(NodeId(5), &MESH), batch.attestation()));
         assert_eq!(read.count(), usize::from(BATCHES));
     }
 }

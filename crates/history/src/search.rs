@@ -241,7 +241,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     let wall = times.get(&seq).map(|wall_ms| wall_ms.saturating_mul(1000));
                     let had = || Had {
                         receiver: self.node_name(node),
-                        is_addressee: entry.to.contains(node),
+                        is_addressee: entry.to.include(node, self.topology) != Some(false),
                         wall,
                     };
                     (wall.is_some() || self.topology.carries(node, stream)).then(had)

@@ -155,7 +155,7 @@ impl Group {
     pub fn roll(&self, heard: &BTreeMap<NodeId, Vote>) -> Roll {
         let charter = Vote::best_charter(heard.values());
         // Only a topology that has known a keeper can have deleted it.
-        let is_deleted = |keeper: &NodeId| !self.members.contains(keeper) && *keeper < self.mesh.unused.0;
+        let is_deleted = |keeper: &NodeId| !self.members.contains(keeper) && self.mesh.has_given_out(*keeper);
         let known = charter.filter(|charter| charter.version <= self.mesh.version);
         let seated = known.iter().flat_map(|charter| charter.lists()).flat_map(|seats| seats.runs.keys());
         Roll {

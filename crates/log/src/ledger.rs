@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use rankcast_topology::MAX_PUBLISHERS;
 use rankcast_wire::{
-    Epoch, History, Seq, TEMPORARY_PUBLISHER,
+    Epoch, History, RequestTerms, Seq, TEMPORARY_PUBLISHER,
     api::{Digest, Fingerprint},
 };
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,9 @@ pub struct Publisher {
     /// Of all its requests, unless some are unknown. It travels in the [`Annex`].
     #[serde(skip)]
     pub digest: Option<Digest>,
+    /// The last request's terms, which travel in the [`Annex`] too.
+    #[serde(skip)]
+    pub terms: RequestTerms,
 }
 
 /// The sum of all entries up to one.
@@ -79,13 +82,24 @@ pub struct Ledger {
 
 /// The part of a ledger that comes last in whatever holds one, where releases up to 0.3.0 neither look nor write.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Annex {
+#[serde(bound(deserialize = "T: Default + Deserialize<'de>"))]
+pub struct Annex<T = Vec<RequestTerms>> {
     /// In the order of the publishers.
     digests: Vec<Option<Digest>>,
     displaced: Bloom,
     /// Before release 0.4.0 the annex ends without it.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     history: History,
+    /// In the order of the publishers. Before release 0.6.0 the annex ends without them.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    terms: T,
+}
+
+impl<T> Annex<T> {
+    /// Exchanges the terms. A checkpoint has them apart from the rest, as other fields came after that before they did.
+    pub fn with_terms<U>(self, terms: U) -> (Annex<U>, T) {
+        (Annex { digests: self.digests, displaced: self.displaced, history: self.history, terms }, self.terms)
+    }
 }
 
 pub fn is_temporary(publisher: &str) -> bool {
@@ -102,12 +116,14 @@ impl Default for Ledger {
 impl Ledger {
     pub fn annex(&self) -> Annex {
         let digests = self.publishers.values().map(|known| known.digest).collect();
-        Annex { digests, displaced: self.displaced.clone(), history: self.history }
+        let terms = self.publishers.values().map(|known| known.terms).collect();
+        Annex { digests, displaced: self.displaced.clone(), history: self.history, terms }
     }
 
     /// Takes the annex that came after it, if one did.
     pub fn attach(&mut self, annex: Option<Annex>) {
-        let Annex { digests, displaced, history } = annex.unwrap_or_default();
+        let Annex { digests, displaced, history, terms } = annex.unwrap_or_default();
+        self.publishers.values_mut().zip(terms).for_each(|(known, terms)| known.terms = terms);
         self.publishers.values_mut().zip(digests).for_each(|(known, digest)| known.digest = digest);
         (self.displaced, self.history) = (displaced, history);
     }
@@ -127,6 +143,7 @@ impl Ledger {
             last: receipt.request,
             seq,
             fingerprint: receipt.fingerprint,
+            terms: receipt.terms,
             digest: (receipt.request == 1).then(|| Digest::default().then(receipt.fingerprint)),
         };
         self.next = seq + 1;

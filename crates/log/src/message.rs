@@ -179,6 +179,9 @@ pub struct Promise {
     pub receipts: Vec<(Seq, Receipt)>,
     pub ledger: Ledger,
     pub annex: Annex,
+    /// The terms of `receipts`. Before release 0.6.0 a promise ends without them.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    pub request_terms: Vec<rankcast_wire::RequestTerms>,
 }
 
 /// The small part of a promise.

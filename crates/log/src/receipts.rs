@@ -1,9 +1,9 @@
-//! Which requests a flight's batches were. A keeper holds this for every unexpired flight, so a batch takes 12 B of it.
+//! Which requests a flight's batches were. A keeper holds this for every unexpired flight, so a batch takes 16 B of it.
 
 use std::{collections::BTreeMap, fmt};
 
 use rankcast_wire::{
-    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record,
+    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record, RequestTerms,
     api::{Fingerprint, fingerprint},
     batch_hash,
 };
@@ -21,17 +21,30 @@ pub struct Receipt<P = String> {
     pub publisher: P,
     pub request: u64,
     pub fingerprint: Fingerprint,
+    /// Whatever holds receipts lists these last, where release 0.5.0 neither looks nor writes.
+    #[serde(skip)]
+    pub terms: RequestTerms,
 }
 
 impl Receipt {
     pub fn borrowed(&self) -> Receipt<&str> {
-        Receipt { publisher: &self.publisher, request: self.request, fingerprint: self.fingerprint }
+        Receipt {
+            publisher: &self.publisher,
+            request: self.request,
+            fingerprint: self.fingerprint,
+            terms: self.terms,
+        }
     }
 }
 
 impl Receipt<&str> {
     pub fn owned(self) -> Receipt {
-        Receipt { publisher: self.publisher.into(), request: self.request, fingerprint: self.fingerprint }
+        Receipt {
+            publisher: self.publisher.into(),
+            request: self.request,
+            fingerprint: self.fingerprint,
+            terms: self.terms,
+        }
     }
 }
 
@@ -42,6 +55,8 @@ pub struct Receipts {
     publishers: Box<[(String, u64)]>,
     /// A place in `publishers`, how far the request is past that one, and the fingerprint.
     batches: Box<[(u16, u16, Fingerprint)]>,
+    /// Each batch's terms. The last stands for all the rest.
+    pub terms: Box<[RequestTerms]>,
 }
 
 impl Receipts {
@@ -56,6 +71,7 @@ impl Receipts {
                 Content::Batch(info) => receipts.push(Receipt {
                     publisher: &info.publisher[..],
                     request: info.request,
+                    terms: RequestTerms::signed(info.valid_for_ms, &info.to),
                     fingerprint: info
                         .seal
                         .map_or_else(|| fingerprint(&generation.hash), |seal| seal.fingerprint),
@@ -64,6 +80,7 @@ impl Receipts {
                     Receipt {
                         publisher: it.publisher,
                         request: it.request,
+                        terms: it.terms(),
                         fingerprint: it
                             .seal
                             .map_or_else(|| fingerprint(&batch_hash(it.payload)), |seal| seal.fingerprint),
@@ -77,7 +94,7 @@ impl Receipts {
     /// Takes at most a flight's.
     pub fn new(receipts: &[Receipt<&str>]) -> Self {
         let (mut publishers, mut latest) = (Vec::new(), BTreeMap::new());
-        let batches = receipts.iter().map(|&Receipt { publisher, request, fingerprint }| {
+        let batches = receipts.iter().map(|&Receipt { publisher, request, fingerprint, .. }| {
             let near = |&(at, base): &(u16, u64)| Some((at, u16::try_from(request.wrapping_sub(base)).ok()?));
             let (at, past) = latest.get(publisher).and_then(near).unwrap_or_else(|| {
                 let at = publishers.len() as u16;
@@ -87,7 +104,10 @@ impl Receipts {
             });
             (at, past, fingerprint)
         });
-        Self { batches: batches.collect(), publishers: publishers.into() }
+        let last_run =
+            receipts.chunk_by(|a, b| a.terms == b.terms).next_back().map_or(0, |run| run.len() - 1);
+        let terms = receipts[..receipts.len() - last_run].iter().map(|receipt| receipt.terms).collect();
+        Self { batches: batches.collect(), publishers: publishers.into(), terms }
     }
 
     pub fn len(&self) -> usize {
@@ -99,15 +119,17 @@ impl Receipts {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Receipt<&str>> + ExactSizeIterator {
-        self.batches.iter().map(|&(at, past, fingerprint)| {
+        self.batches.iter().enumerate().map(|(nth, &(at, past, fingerprint))| {
+            let terms = self.terms.get(nth).or(self.terms.last()).copied().unwrap_or_default();
             let (publisher, base) = &self.publishers[usize::from(at)];
-            Receipt { publisher: &publisher[..], request: base.wrapping_add(past.into()), fingerprint }
+            Receipt { publisher: &publisher[..], request: base.wrapping_add(past.into()), fingerprint, terms }
         })
     }
 }
 
 /// Release 0.4.0 stored a list of receipts. This list says that the two fields follow instead. No publisher has its id.
-const FIELDS_FOLLOW: &[Receipt<&str>] = &[Receipt { publisher: "", request: 0, fingerprint: [0; 8] }];
+const FIELDS_FOLLOW: &[Receipt<&str>] =
+    &[Receipt { publisher: "", request: 0, fingerprint: [0; 8], terms: RequestTerms::UNKNOWN }];
 
 impl Serialize for Receipts {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -140,7 +162,7 @@ impl<'de> Visitor<'de> for Stored {
             return (list.len() <= MAX_BATCHES).then(|| Receipts::new(&list)).ok_or_else(malformed);
         }
         let (publishers, batches) = parts.next_element()?.ok_or_else(malformed)?;
-        let receipts = Receipts { publishers, batches };
+        let receipts = Receipts { publishers, batches, terms: Box::default() };
         let is_sound = receipts.batches.iter().all(|&(at, ..)| usize::from(at) < receipts.publishers.len());
         is_sound.then_some(receipts).ok_or_else(malformed)
     }
@@ -156,6 +178,7 @@ mod tests {
             publisher,
             request,
             fingerprint: request.to_be_bytes(),
+            terms: RequestTerms::UNKNOWN,
         };
         let all = [("a", 7), ("b", u64::MAX), ("a", 8), ("a", 900_000), ("b", 3), ("a", 2)].map(receipt);
         for list in (0..=all.len()).map(|len| &all[..len]) {

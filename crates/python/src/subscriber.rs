@@ -142,17 +142,18 @@ impl<'py> IntoPyObject<'py> for Event {
                 _mark: self.process.map(|process| Mark(batch.mark, process)),
             }),
             Kind::Gap { seqs, cause, notice } => record!(py, "Gap" {
-                           stream: stream,
-                           position: from_position(py, &self.after)?,
-                           seqs: named!(py, "range").call1((seqs.start, seqs.end))?,
-                           cause: match cause {
-                               GapCause::Expired => named!(py, "EXPIRED"),
-                               GapCause::LogRestarted => named!(py, "LOG_RESTARTED"),
-            GapCause::Diverged => named!(py, "DIVERGED"),
-            GapCause::Unvouched => named!(py, "UNVOUCHED"),
-                           },
-                           notice: PyBytes::new(py, &notice),
-                       }),
+                                       stream: stream,
+                                       position: from_position(py, &self.after)?,
+                                       seqs: named!(py, "range").call1((seqs.start, seqs.end))?,
+                                       cause: match cause {
+                                           GapCause::Expired => named!(py, "EXPIRED"),
+                                           GapCause::LogRestarted => named!(py, "LOG_RESTARTED"),
+                        GapCause::Diverged => named!(py, "DIVERGED"),
+            GapCause::Ambiguous => named!(py, "AMBIGUOUS"),
+                        GapCause::Unvouched => named!(py, "UNVOUCHED"),
+                                       },
+                                       notice: PyBytes::new(py, &notice),
+                                   }),
             Kind::State(state) => record!(py, "StateChange" {
                 stream: stream,
                 state: match state {

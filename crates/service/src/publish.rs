@@ -11,7 +11,7 @@ use rankcast_node::{Handle, now};
 use rankcast_topology::StreamId;
 use rankcast_wire::{
     Lane, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
-    api::{Answer, Digest, Numbering, Outcome, Publish, Request},
+    api::{Answer, Digest, Numbering, Outcome, Publish, Request, names_weight},
     batch_hash, loaded_gap, request_fingerprint,
 };
 use tonic::{Status, Streaming};
@@ -20,7 +20,6 @@ use crate::{
     bundle::bundled,
     calls::Requests,
     connection::Connection,
-    directory::Names,
     lanes::{ask, failure, own_stream, submit},
     outstanding::in_order,
     progress::{Owed, Replies, with_progress},
@@ -116,10 +115,11 @@ async fn answer(
         ..Default::default()
     };
 
-    let mut names = Names::default();
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
-        let weight = offer.as_ref().map_or(OFFERS_BYTES, |offer| offer_weight(offer.payload.len(), window));
-        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering, &mut names));
+        let weight = offer.as_ref().map_or(OFFERS_BYTES, |offer| {
+            offer_weight(offer.payload.len() + names_weight(&offer.to), window).min(OFFERS_BYTES)
+        });
+        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering));
         (weight, async { Ok(outcome?.await) })
     });
     let replies = bundled(in_order(outcomes, OFFERS_BYTES))
@@ -248,15 +248,10 @@ impl Publisher {
         offer: proto::Offer,
         resumes: bool,
         opened: Numbering,
-        names: &mut Names,
     ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us, to } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            // A repeat keeps the addressees that it was committed with, and its names may have gone since.
             let repeats = request <= opened.last;
-            let to = names
-                .addressees(&self.node, self.stream, if repeats { &[] } else { &to })
-                .map_err(|reason| Outcome::NotSent { reason, retry: false })?;
             let (epoch, made) = (
                 Some(opened.term.epoch),
                 Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)),

@@ -298,9 +298,12 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
         }),
         Delivery::Gap { seqs, cause, notice } => {
             let (diverged, passed) = (cause == GapCause::Diverged, cause == GapCause::Passed);
+            let ambiguous = cause == GapCause::Ambiguous;
             // Clients of release 0.4.0 end on any other cause.
             let cause = match cause {
-                GapCause::Expired | GapCause::Unvouched | GapCause::Passed => gap::Cause::Expired,
+                GapCause::Expired | GapCause::Unvouched | GapCause::Passed | GapCause::Ambiguous => {
+                    gap::Cause::Expired
+                }
                 GapCause::LogRestarted | GapCause::Diverged => gap::Cause::LogRestarted,
             };
             event::Kind::Gap(proto::Gap {
@@ -311,6 +314,7 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
                 history,
                 diverged,
                 passed,
+                ambiguous,
             })
         }
         Delivery::State(state) => event::Kind::State(match state {

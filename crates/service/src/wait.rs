@@ -5,16 +5,16 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, wait_reply::Failure};
 use rankcast_node::{Handle, consumers};
-use rankcast_topology::{Format, Mesh, StreamId};
+use rankcast_topology::{Directory, Format, Mesh, StreamId};
 use rankcast_wire::{
-    Lane,
+    Addressees, Lane,
     api::{Answer, Request},
     receipt::{NEEDS_FORMAT_5, Reply, Wait, Waited},
 };
 use tonic::{Status, Streaming};
 
 use crate::{
-    directory::{Names, is_all},
+    directory::Names,
     lanes::{ask, failure, own_stream},
 };
 
@@ -47,9 +47,10 @@ fn read(
         return Err(NEEDS_FORMAT_5.into());
     }
     let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
-    let (all, others): (Vec<_>, Vec<_>) = request.who.iter().cloned().partition(|name| is_all(name));
+    let (all, others): (Vec<_>, Vec<_>) =
+        request.who.iter().cloned().partition(|name| Directory::is_all(name));
     // A group may have changed since.
-    let is_exact = |name: &String| is_all(name) || mesh.node_named(name.trim()).is_some();
+    let is_exact = |name: &String| Directory::is_all(name) || mesh.node_named(name.trim()).is_some();
     let sent_to = Some(&request.sent_to).filter(|to| !to.is_empty() && to.iter().all(is_exact));
     let wait = Wait {
         seq: request.seq,
@@ -61,7 +62,10 @@ fn read(
         } else {
             names.resolve(mesh, stream, &others)?
         },
-        sent_to: sent_to.and_then(|to| names.addressees(node, stream, to).ok()),
+        sent_to: sent_to.and_then(|to| match to.iter().all(|name| Directory::is_all(name)) {
+            true => Some(Addressees::EVERYONE),
+            false => Addressees::named(to, &names.resolve(mesh, stream, to).ok()?, mesh),
+        }),
         taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
         timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
     };

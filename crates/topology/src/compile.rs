@@ -6,7 +6,7 @@ use crate::{
     Additions, Code, Draft, End, Extensions, Failover, Format, Founding, Link, LinkId, Mesh, Node, NodeId,
     PublicKey, SecretKey, Stream, StreamId, Topology, Verified, dismissal,
     draft::{self, Mistake},
-    era, handover, lineage, sealing, validate,
+    era, handover, identity, lineage, sealing, validate,
 };
 
 const MAX_NODES: usize = 30_000;
@@ -35,6 +35,10 @@ impl Draft {
         let unused = previous.map_or((NodeId(0), LinkId(0), StreamId(0)), |previous| previous.unused);
         let before = previous.iter();
         let known = before.clone().flat_map(|t| &t.nodes).map(|(id, node)| (&node.name, id.0));
+        let format =
+            self.format.unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE)));
+        let named = before.clone().filter(|_| format >= Format::Six).flat_map(|t| self.new_log_members(t));
+        let known = known.chain(named.map(|(id, name)| (name, id.0)));
         let nodes = Names::assign("node", self.nodes.iter().map(|n| &n.name), known, unused.0.0, MAX_NODES)?;
         let known = before.clone().flat_map(|t| &t.links).map(|(id, link)| (&link.name, id.0));
         let links = Names::assign("link", self.links.iter().map(|l| &l.name), known, unused.1.0, MAX_LINKS)?;
@@ -75,9 +79,7 @@ impl Draft {
                 |s| compile_stream(s, &nodes),
             )?,
             unused: (NodeId(nodes.unused), LinkId(links.unused), StreamId(streams.unused as u8)),
-            format: self
-                .format
-                .unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE))),
+            format,
             additions: Additions {
                 bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect(),
                 stores: stores.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect(),
@@ -142,6 +144,7 @@ impl Draft {
         if let Some(previous) = previous {
             keep_former_keys(&mut topology, previous, &revoked);
             dismissal::inherit(&mut topology, previous);
+            identity::inherit(&mut topology, previous);
             topology.record_moves(previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
             topology.additions.handovers.clone_from(&previous.additions.handovers);
@@ -155,6 +158,18 @@ impl Draft {
             validate::Place::Stream(id) => streams.mistake(id.0.into(), cause),
         })?;
         Ok(topology)
+    }
+
+    /// The sources and keepers that `previous` lacks, by the ids that they get.
+    fn new_log_members(&self, previous: &Topology) -> BTreeMap<NodeId, &String> {
+        let mut named = BTreeMap::new();
+        let of_logs =
+            self.nodes.iter().filter(|node| matches!(node.role, crate::Role::Source | crate::Role::Keeper));
+        for node in of_logs.filter(|node| previous.node_named(&node.name).is_none()) {
+            let id = previous.free_ids_for(&node.name).find(|id| !named.contains_key(id));
+            named.extend(id.map(|id| (id, &node.name)));
+        }
+        named
     }
 
     fn compile_link(&self, link: &draft::Link, nodes: &Names) -> Result<Link, String> {
@@ -284,7 +299,7 @@ impl Names {
                 return Err(fail(format!("two {kind}s are named {name}")));
             }
             let id = known.get(&name.to_lowercase()).copied().unwrap_or(this.unused);
-            this.unused = this.unused.max(id + 1);
+            this.unused += u32::from(id == this.unused);
             this.ids.push((name.clone(), id));
         }
         Ok(this)

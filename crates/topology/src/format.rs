@@ -74,6 +74,9 @@ pub struct Extensions {
     /// The streams whose `within_ms` is not the default, each with that.
     #[serde(skip_serializing_if = "is_default")]
     pub within_ms: BTreeMap<StreamId, u32>,
+    /// Who its nodes were in earlier versions.
+    #[serde(skip_serializing_if = "is_default")]
+    pub identities: crate::Identities,
 }
 
 /// Who replaces a stream's writer when that has failed.

@@ -49,6 +49,11 @@ impl Directory {
         Self { stream: topology.stream_name(stream), receivers: nodes.chain(groups).chain([all]).collect() }
     }
 
+    /// Whether a name stands for every receiver.
+    pub fn is_all(name: &str) -> bool {
+        name.trim().eq_ignore_ascii_case(ALL)
+    }
+
     /// The receivers that some names stand for, in order. Each name must stand for at least one.
     pub fn resolve(&self, names: &[String]) -> Result<Arc<[NodeId]>, String> {
         let find = |name: &String| match self.receivers.get(&name.trim().to_lowercase()) {

@@ -30,9 +30,9 @@ impl Topology {
             return Err(format!("key {key} would no longer be revoked"));
         }
         let unused = earlier.unused;
-        keeps_ids("node", [&self.nodes, &earlier.nodes], unused.0, |node| &node.name)?;
-        keeps_ids("link", [&self.links, &earlier.links], unused.1, |link| &link.name)?;
-        keeps_ids("stream", [&self.streams, &earlier.streams], unused.2, |stream| &stream.name)?;
+        keeps_ids("node", [&self.nodes, &earlier.nodes], |&id| earlier.has_given_out(id), |node| &node.name)?;
+        keeps_ids("link", [&self.links, &earlier.links], |&id| id < unused.1, |link| &link.name)?;
+        keeps_ids("stream", [&self.streams, &earlier.streams], |&id| id < unused.2, |stream| &stream.name)?;
         for (&id, stream) in &self.streams {
             let Some(namesake) = earlier.stream_named(&stream.name) else { continue };
             if u32::from(stream.era) < u32::from(earlier.streams[&namesake].era) + u32::from(namesake != id)
@@ -53,6 +53,7 @@ impl Topology {
             }
         }
         let forgets = self.unused.0 < unused.0 || self.unused.1 < unused.1 || self.unused.2 < unused.2;
+        let forgets = forgets || !earlier.named_ids().all(|id| self.has_given_out(id));
         if forgets || era::fresh(self) < era::fresh(earlier) {
             return Err("it does not know of all that was deleted or replaced".into());
         }
@@ -82,7 +83,8 @@ impl Topology {
     /// and streams whose ids the other side has deleted or given to something else, so those get new ones.
     pub fn merged_with(&self, other: &Self) -> Self {
         let (mut base, unused) = (self.skipping_to(other.version), other.unused);
-        base.nodes.retain(|id, node| *id >= unused.0 || has(&other.nodes, id, &node.name, |it| &it.name));
+        base.nodes
+            .retain(|id, node| !other.has_given_out(*id) || has(&other.nodes, id, &node.name, |it| &it.name));
         base.links.retain(|id, link| *id >= unused.1 || has(&other.links, id, &link.name, |it| &it.name));
         base.streams.retain(|id, own| *id >= unused.2 || has(&other.streams, id, &own.name, |it| &it.name));
         for (id, stream) in &mut base.streams {
@@ -106,6 +108,7 @@ impl Topology {
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
         base.add_keyrings_of(other);
+        base.merge_identities([self, other]);
         [self, other].into_iter().for_each(|side| base.record_moves(side));
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);
@@ -139,10 +142,10 @@ impl Topology {
 fn keeps_ids<I: Ord, T>(
     kind: &str,
     [now, before]: [&BTreeMap<I, T>; 2],
-    unused: I,
+    was_given_out: impl Fn(&I) -> bool,
     name: impl Fn(&T) -> &String,
 ) -> Result<(), String> {
-    match now.range(..unused).find(|&(id, thing)| !has(before, id, name(thing), &name)) {
+    match now.iter().find(|&(id, thing)| was_given_out(id) && !has(before, id, name(thing), &name)) {
         Some((_, thing)) => Err(format!("{kind} {} would get the id of another", name(thing))),
         None => Ok(()),
     }

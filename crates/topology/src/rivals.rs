@@ -79,7 +79,10 @@ impl Mesh {
     pub fn with_rival_keys(&self, rivals: &[Self]) -> Self {
         let add = |topology: &mut Topology| {
             topology.rival_keys = self.keys_of_rivals(rivals);
-            rivals.iter().for_each(|rival| topology.add_keyrings_of(rival));
+            for rival in rivals {
+                topology.add_keyrings_of(rival);
+                topology.doubt_ids_of(rival);
+            }
         };
         Self::new(self.derive(add).expect("a topology in force decodes"))
     }

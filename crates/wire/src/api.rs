@@ -72,10 +72,15 @@ pub struct Publish {
     /// When the application handed the batch over, or earlier, on the stream clock. Its age runs from
     /// then, or else from when the lane takes this.
     pub made: Option<Time>,
-    /// Whom it is for. Anything but everyone needs topology format 5.
-    pub to: crate::Addressees,
+    /// The receivers and groups that it is for, unless it is for everyone. They are looked up as it gets its number.
+    pub to: Vec<String>,
     /// The batch.
     pub payload: Bytes,
+}
+
+/// The memory that the names in [`Publish::to`] take.
+pub fn names_weight(names: &[String]) -> usize {
+    size_of_val(names) + names.iter().map(String::len).sum::<usize>()
 }
 
 /// Where a publisher's numbering stands.
@@ -232,6 +237,9 @@ pub enum GapCause {
     Unvouched,
     /// They are addressed to other receivers. Nothing is lost, and there is no notice.
     Passed,
+    /// They name their addressees by ids that topologies disagree about, so they may or may not be for this receiver. There
+    /// is no notice.
+    Ambiguous,
 }
 
 /// How current a subscription is.

@@ -30,8 +30,8 @@ pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
     Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader, Generation,
     GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS,
-    MAX_PUBLISHER_BYTES, Packed, Packer, Record, Seal, Seq, TEMPORARY_PUBLISHER, batch_hash, era_of,
-    era_start, loaded_gap, request_fingerprint,
+    MAX_PUBLISHER_BYTES, Packed, Packer, Record, RequestTerms, Seal, Seq, TEMPORARY_PUBLISHER, batch_hash,
+    era_of, era_start, loaded_gap, request_fingerprint,
 };
 pub use identity::Identity;
 pub use lineage::{History, Lineage, conflict, saved_history};

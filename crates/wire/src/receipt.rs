@@ -94,14 +94,27 @@ impl Wait {
     /// Applies the addressees that the batch was signed with. Any other receiver only passes it over, and so has
     /// nothing to confirm.
     pub fn for_batch_to(self, to: &Addressees, mesh: &Mesh) -> Result<Self, String> {
+        let unknown = || {
+            format!(
+                "batch {} is committed, but the topology has changed so that nothing shows whom it is for",
+                self.seq
+            )
+        };
         let named = if self.is_for_all { &self.beside_all } else { &self.who };
-        match named.iter().find(|&&node| !to.contains(node)) {
-            Some(&other) => Err(format!(
+        // One look at the whole set serves, unless some of it is in doubt.
+        let all = to.receivers(mesh);
+        let include =
+            |node| all.as_ref().map_or_else(|| to.include(node, mesh), |all| Some(all.contains(&node)));
+        match named.iter().map(|&node| (node, include(node))).find(|&(_, is)| is != Some(true)) {
+            Some((_, None)) => Err(unknown()),
+            Some((other, _)) => Err(format!(
                 "batch {} is committed, but is not addressed to {}",
                 self.seq,
                 mesh.node_name(other)
             )),
-            None if self.is_for_all => Ok(Self { who: to.receivers().map_or(self.who, Arc::from), ..self }),
+            None if self.is_for_all && !to.is_everyone() => {
+                Ok(Self { who: all.ok_or_else(unknown)?.into_iter().collect(), ..self })
+            }
             None => Ok(self),
         }
     }

@@ -128,6 +128,8 @@ class GapCause(enum.Enum):
     """The restarted log ended before this position. Batches that the subscriber took are not in it."""
     UNVOUCHED = 4
     """No number is skipped, but the position had no history, so nothing before it is vouched for."""
+    AMBIGUOUS = 5
+    """Topologies disagree about whom they are addressed to, so they may or may not be for this receiver."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -399,7 +399,7 @@ pub fn got(delivery: &Delivery) -> Got {
             age: age.map(|age| age.as_micros() as Micros),
             stale: *stale,
         },
-        Delivery::Gap { seqs, cause: GapCause::Expired, .. } => {
+        Delivery::Gap { seqs, cause: GapCause::Ambiguous | GapCause::Expired, .. } => {
             Got::Expired { first: seqs.start, next: seqs.end }
         }
         Delivery::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {

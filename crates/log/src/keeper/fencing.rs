@@ -180,6 +180,11 @@ impl Replica {
             terms: Tagged(terms),
             receipts: receipts.map(|(seq, receipt)| (seq, receipt.owned())).collect(),
             annex: ledger.annex(),
+            request_terms: index
+                .receipts(upto)
+                .take(PROMISED_RECEIPTS)
+                .map(|(_, receipt)| receipt.terms)
+                .collect(),
             ledger,
         };
         group.send(source, &Message::Promise(promise.into()), out);

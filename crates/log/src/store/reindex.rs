@@ -113,7 +113,12 @@ mod tests {
     /// The first number that is found behind a base at the third entry, if a checkpoint lists three of these epochs.
     fn found(epochs: [u64; 3], stored: u64) -> Option<Seq> {
         let step = |epoch, next| {
-            let receipt = Receipt { publisher: "p", request: next, fingerprint: Default::default() };
+            let receipt = Receipt {
+                publisher: "p",
+                request: next,
+                fingerprint: Default::default(),
+                terms: Default::default(),
+            };
             Step { epoch, next, receipts: Receipts::new(&[receipt]), history: 0 }
         };
         let mut base = Ledger::default();

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use rankcast_topology::{DeploymentId, StreamId};
-use rankcast_wire::{History, decode};
+use rankcast_wire::{History, RequestTerms, decode};
 use serde::{Deserialize, Serialize};
 
 use super::{charters::Charters, index::Slot};
@@ -82,7 +82,9 @@ impl Label {
     pub fn write(&self, checkpoint: &Checkpoint) -> Bytes {
         let Checkpoint { base, previous, listed, slots, charters } = checkpoint;
         let histories: Vec<_> = slots.iter().map(|slot| slot.step.history).collect();
-        frame(&(self, charters, (base, previous, listed, slots), base.annex(), histories))
+        let (annex, last_terms) = base.annex().with_terms(());
+        let terms: Vec<_> = slots.iter().map(|slot| &slot.step.receipts.terms).collect();
+        frame(&(self, charters, (base, previous, listed, slots), annex, histories, (last_terms, terms)))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper
@@ -108,9 +110,12 @@ impl Label {
 #[derive(Deserialize)]
 struct Ending {
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
-    annex: Annex,
+    annex: Annex<()>,
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     histories: Vec<History>,
+    /// The annex's terms, and each slot's. Releases before 0.6.0 stored none.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    terms: (Vec<RequestTerms>, Vec<Box<[RequestTerms]>>),
 }
 
 impl Checkpoint {
@@ -121,8 +126,9 @@ impl Checkpoint {
         };
         let ((base, previous, listed, slots), rest) = postcard::take_from_bytes(rest).ok()?;
         let mut checkpoint = Self { base, previous, listed, slots, charters };
-        let Ending { annex, histories } = decode(rest)?;
-        checkpoint.base.attach(Some(annex));
+        let Ending { annex, histories, terms: (last_terms, terms) } = decode(rest)?;
+        checkpoint.base.attach(Some(annex.with_terms(last_terms).0));
+        checkpoint.slots.iter_mut().zip(terms).for_each(|(slot, terms)| slot.step.receipts.terms = terms);
         checkpoint.slots.iter_mut().zip(histories).for_each(|(slot, history)| slot.step.history = history);
         Some(checkpoint)
     }

@@ -358,7 +358,10 @@ impl Writer {
         promises.values().for_each(|promise| self.expiry.inherit(promise.terms.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
-        let Some((holder, Promise { terms, mut ledger, annex, receipts })) = best else { return };
+        let Some((holder, Promise { terms, mut ledger, annex, mut receipts, request_terms })) = best else {
+            return;
+        };
+        receipts.iter_mut().zip(request_terms).for_each(|((_, receipt), terms)| receipt.terms = terms);
         ledger.attach(Some(annex));
         self.candidacy.tried.insert(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);

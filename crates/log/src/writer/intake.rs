@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Format, StreamKeys};
+use rankcast_topology::{Directory, Format, StreamKeys};
 use rankcast_wire::{
-    Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
-    api::{Answer, Fingerprint, Numbering, Outcome, Publish, Reply, Term, Ticket},
+    Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, RequestTerms, Seq, StreamClock,
+    Time,
+    api::{Answer, Fingerprint, Numbering, Outcome, Publish, Reply, Term, Ticket, names_weight},
 };
 
 use super::{
+    addressing::Addressing,
     admission::Admission,
     boarding::Numbered,
     register::{Register, Standing},
@@ -25,14 +27,24 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a client asked.
 pub enum Ask {
-    Publish { batch: Hashed, resumes: bool, repeats: bool, epoch: Option<Epoch>, made: Option<Time> },
-    Outcome { publisher: String, request: u64 },
+    Publish {
+        batch: Hashed,
+        to: Vec<String>,
+        resumes: bool,
+        repeats: bool,
+        epoch: Option<Epoch>,
+        made: Option<Time>,
+    },
+    Outcome {
+        publisher: String,
+        request: u64,
+    },
     LastRequest(String),
 }
 
 impl Ask {
     /// Checks a publish, and hashes it.
-    pub fn publish(publish: Publish, format: Format) -> Result<Self, String> {
+    pub fn publish(mut publish: Publish, format: Format) -> Result<Self, String> {
         let (bytes, id) = (publish.payload.len(), publish.publisher.len());
         if !(1..=MAX_BATCH_BYTES).contains(&bytes) {
             Err(format!("the batch has {bytes} bytes, and must have 1 to {MAX_BATCH_BYTES}"))
@@ -40,11 +52,12 @@ impl Ask {
             Err(format!("the publisher id has {id} bytes, and must have 1 to {MAX_PUBLISHER_BYTES}"))
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
-        } else if format < Format::Five && !publish.to.is_everyone() {
+        } else if format < Format::Five && !publish.to.iter().all(|name| Directory::is_all(name)) {
             Err("addressees need `format = 5` in the topology".into())
         } else {
             let Publish { resumes, repeats, epoch, made, .. } = publish;
-            Ok(Self::Publish { resumes, repeats, epoch, made, batch: Hashed::new(publish) })
+            let to = std::mem::take(&mut publish.to);
+            Ok(Self::Publish { to, resumes, repeats, epoch, made, batch: Hashed::new(publish) })
         }
     }
 
@@ -53,6 +66,12 @@ impl Ask {
             Self::Publish { batch, .. } => batch.bytes() as usize,
             Self::Outcome { publisher, .. } | Self::LastRequest(publisher) => publisher.len(),
         }
+    }
+
+    /// The memory that it takes while it waits.
+    fn held_bytes(&self) -> usize {
+        let names = if let Self::Publish { to, .. } = self { &to[..] } else { &[] };
+        self.bytes() + names_weight(names)
     }
 
     fn publisher(&self) -> &str {
@@ -93,7 +112,7 @@ struct Queued {
 
 impl Waiting for Queued {
     fn weight(&self) -> usize {
-        self.ask.bytes().max(MAX_HELD_BYTES / MAX_HELD)
+        self.ask.held_bytes().max(MAX_HELD_BYTES / MAX_HELD)
     }
 
     fn is_batch(&self) -> bool {
@@ -126,8 +145,8 @@ pub enum Taken {
 }
 
 /// Every request that has not been answered.
-#[derive(Default)]
 pub struct Intake {
+    pub addressing: Addressing,
     pub keys: StreamKeys,
     queue: Turns<Queued>,
     queued_bytes: usize,
@@ -137,6 +156,11 @@ pub struct Intake {
 }
 
 impl Intake {
+    pub fn new(addressing: Addressing) -> Self {
+        let (keys, queue, queued_bytes, pending, judged) = Default::default();
+        Self { addressing, keys, queue, queued_bytes, pending, judged }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.len() == 0
     }
@@ -149,7 +173,7 @@ impl Intake {
     }
 
     pub fn offer(&mut self, ticket: Ticket, ask: Ask, out: &mut Outbox) {
-        self.queued_bytes += ask.bytes();
+        self.queued_bytes += ask.held_bytes();
         let publisher = ask.publisher().to_owned();
         self.queue.push(&publisher, Queued { ticket, ask, arrived: out.now });
         while (self.queue.len() + self.pending.len() > MAX_HELD || self.queued_bytes > MAX_HELD_BYTES)
@@ -160,7 +184,7 @@ impl Intake {
     }
 
     fn refuse(&mut self, queued: Queued, reason: &str, out: &mut Outbox) {
-        self.queued_bytes -= queued.ask.bytes();
+        self.queued_bytes -= queued.ask.held_bytes();
         out.count(Counter::TurnedAway, 1);
         out.reply(Reply { ticket: queued.ticket, answer: queued.ask.refusal(reason) });
     }
@@ -175,7 +199,7 @@ impl Intake {
         now: Time,
     ) -> Option<Taken> {
         let Queued { ticket, ask, arrived } = self.queue.pop()?;
-        self.queued_bytes -= ask.bytes();
+        self.queued_bytes -= ask.held_bytes();
         let (all, epoch) = (register.ledger.next, clock.epoch);
         let (answer, next, taken) = match ask {
             Ask::Publish { epoch: Some(earlier), .. } if earlier != epoch => {
@@ -190,16 +214,30 @@ impl Intake {
                     "the stream is sealed, and the topology has no key for this source; publish at another";
                 (not_sent(reason.into(), true), 0, Taken::Nothing)
             }
-            Ask::Publish { batch, resumes, repeats, made, .. } => {
+            Ask::Publish { batch, to, resumes, repeats, made, .. } => {
+                // A repeat keeps the addressees that it was committed with, and its names may have gone since.
+                let (batch, refusal) = match self.addressing.resolve(&to) {
+                    Ok(addressees) => (batch.addressed(addressees), None),
+                    Err(reason) => (batch, Some((not_sent(reason, false), 0)).filter(|_| !repeats)),
+                };
                 let fingerprint = batch.fingerprint(&self.keys);
                 let receipt = Receipt {
                     publisher: batch.info().publisher.clone(),
                     request: batch.info().request,
                     fingerprint,
+                    terms: RequestTerms::signed(batch.info().valid_for_ms, &batch.info().to),
                 };
                 let too_large = || Some((not_sent(admission.refusal(batch.bytes(), now)?, true), 0));
-                let is_same = |logged| batch.has_fingerprint(logged, &self.keys);
-                match objection(register, &receipt, is_same, resumes, oldest).or_else(too_large) {
+                let difference = |logged, terms: RequestTerms| match batch.has_fingerprint(logged, &self.keys)
+                {
+                    true if terms.allow(batch.info().valid_for_ms, &to) => None,
+                    true => Some("other addressees or another `valid_for`"),
+                    false => Some("other bytes"),
+                };
+                match objection(register, &receipt, difference, resumes, oldest)
+                    .or(refusal)
+                    .or_else(too_large)
+                {
                     Some((Answer::Outcome(Outcome::Committed(seq)), next)) => {
                         (committed(seq), next, Taken::Repeat(seq))
                     }
@@ -272,7 +310,7 @@ impl Intake {
 fn objection(
     register: &Register,
     receipt: &Receipt,
-    is_same: impl Fn(Fingerprint) -> bool,
+    difference: impl Fn(Fingerprint, RequestTerms) -> Option<&'static str>,
     resumes: bool,
     oldest: Seq,
 ) -> Option<(Answer, Seq)> {
@@ -281,11 +319,12 @@ fn objection(
     // A temporary id's client can tell from `forgotten_below` whether it is safe to go on.
     let goes_on = (displaces.is_some() && is_temporary(publisher)) || ledger.may_have_lost(publisher);
     let (reason, retry) = match register.standing(publisher, request) {
-        Standing::Logged(Some((_, fingerprint))) if !is_same(fingerprint) => (
-            format!("request {request} was already sent with other bytes; go on from the last request"),
-            false,
-        ),
-        Standing::Logged(Some((seq, _))) => return Some((committed(Some(seq)), seq + 1)),
+        Standing::Logged(Some((_, fingerprint, terms)))
+            if let Some(other) = difference(fingerprint, terms) =>
+        {
+            (format!("request {request} was already sent with {other}; go on from the last request"), false)
+        }
+        Standing::Logged(Some((seq, ..))) => return Some((committed(Some(seq)), seq + 1)),
         Standing::Logged(None) => return Some((Answer::Outcome(Outcome::Unchecked), ledger.next)),
         Standing::Forgotten => (forgotten(request), false),
         _ if ledger.has_displaced(publisher) => (displaced(publisher), false),
@@ -328,7 +367,7 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch, keys: &StreamKe
 
 fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
     match register.standing(publisher, request) {
-        Standing::Logged(known) => committed(known.map(|(seq, _)| seq)),
+        Standing::Logged(known) => committed(known.map(|(seq, ..)| seq)),
         Standing::Forgotten => unknown(forgotten(request)),
         // An id that has gone on since may have got further before.
         _ if register.is_restarted => unknown(

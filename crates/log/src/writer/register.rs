@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rankcast_wire::{Epoch, Seq};
+use rankcast_wire::{Epoch, RequestTerms, Seq};
 
 use crate::ledger::{Ledger, Receipt};
 
@@ -10,7 +10,7 @@ use crate::ledger::{Ledger, Receipt};
 const MAX_RECEIPTS: usize = 16_384;
 /// So are this many of each publisher's, which is all that one call can leave in doubt.
 const IN_DOUBT: usize = 4096;
-/// Where over 256 publishers have sent that many, they share this many, in 32 MB...
+/// Where over 256 publishers have sent that many, they share this many, in 40 MB...
 const ALL_IN_DOUBT: usize = 1 << 20;
 /// ...though each keeps what a call can leave in doubt on a stream of up to 5,000 batches a second.
 const LEAST_IN_DOUBT: usize = 256;
@@ -24,8 +24,8 @@ pub enum Standing {
     Next,
     /// This earlier request has to come first.
     Early(u64),
-    /// It is in the log, with this number and fingerprint if they are still known.
-    Logged(Option<(Seq, [u8; 8])>),
+    /// It is in the log, with this number, fingerprint and terms if they are still known.
+    Logged(Option<(Seq, [u8; 8], RequestTerms)>),
     /// It is from before the publisher resumed past a gap, and may or may not have been sent.
     Forgotten,
 }
@@ -47,6 +47,7 @@ struct Remembered {
     request: u64,
     seq: Seq,
     fingerprint: [u8; 8],
+    terms: RequestTerms,
     /// How many had been remembered before it.
     nth: usize,
 }
@@ -59,11 +60,11 @@ impl Register {
         register
     }
 
-    fn remember(&mut self, seq: Seq, Receipt { publisher, request, fingerprint }: Receipt) {
+    fn remember(&mut self, seq: Seq, Receipt { publisher, request, fingerprint, terms }: Receipt) {
         let own = self.receipts.entry(publisher).or_default();
         // A temporary id that was displaced may start again.
         while own.pop_back_if(|earlier| earlier.request >= request).is_some() {}
-        own.push_back(Remembered { request, seq, fingerprint, nth: self.count });
+        own.push_back(Remembered { request, seq, fingerprint, terms, nth: self.count });
         self.count += 1;
         if self.count.is_multiple_of(SWEEP) {
             self.sweep();
@@ -91,9 +92,11 @@ impl Register {
         seq
     }
 
-    fn receipt(&self, publisher: &str, request: u64) -> Option<(Seq, [u8; 8])> {
+    fn receipt(&self, publisher: &str, request: u64) -> Option<(Seq, [u8; 8], RequestTerms)> {
         let own = self.receipts.get(publisher)?;
-        own.binary_search_by_key(&request, |it| it.request).ok().map(|at| (own[at].seq, own[at].fingerprint))
+        own.binary_search_by_key(&request, |it| it.request)
+            .ok()
+            .map(|at| (own[at].seq, own[at].fingerprint, own[at].terms))
     }
 
     /// A publisher's last request, or 0.
@@ -103,7 +106,9 @@ impl Register {
 
     pub fn standing(&self, publisher: &str, request: u64) -> Standing {
         match self.ledger.publishers.get(publisher).filter(|known| request <= known.last) {
-            Some(known) if request == known.last => Standing::Logged(Some((known.seq, known.fingerprint))),
+            Some(known) if request == known.last => {
+                Standing::Logged(Some((known.seq, known.fingerprint, known.terms)))
+            }
             Some(known) => match self.receipt(publisher, request) {
                 None if request < known.first => Standing::Forgotten,
                 receipt => Standing::Logged(receipt),
@@ -125,6 +130,7 @@ mod tests {
                 publisher: publisher.into(),
                 request,
                 fingerprint: request.to_le_bytes(),
+                terms: RequestTerms::default(),
             });
         }
     }
@@ -142,7 +148,10 @@ mod tests {
         send(register, "away", 10_000);
         send(register, "busy", 3 * MAX_RECEIPTS as u64);
         let first = 10_001 - IN_DOUBT as u64;
-        assert_eq!(register.standing("away", first), Standing::Logged(Some((first, first.to_le_bytes()))));
+        assert_eq!(
+            register.standing("away", first),
+            Standing::Logged(Some((first, first.to_le_bytes(), RequestTerms::default())))
+        );
         assert_eq!(held(register), MAX_RECEIPTS + IN_DOUBT);
         send(register, "away", IN_DOUBT as u64);
         assert_eq!(held(register), MAX_RECEIPTS);

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, Topology};
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Ties, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
@@ -143,7 +143,7 @@ impl Cursor {
     /// Delivers what it can of what is for `me`, and returns the gaps that it met.
     pub fn advance(
         &mut self,
-        (me, opener): (NodeId, &mut Opener),
+        (me, topology, opener): (NodeId, &Topology, &mut Opener),
         store: &Store,
         fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
@@ -185,9 +185,16 @@ impl Cursor {
                 .and_then(|it| it.batch(self.position))
             {
                 self.compare(batch.follows());
+                let is_for_me = batch.is_for(me, topology);
                 if self.forked {
                     break;
-                } else if batch.is_for(me) {
+                } else if is_for_me.is_none() {
+                    self.tell_passed(out);
+                    let (seqs, cause) = (self.position..self.position + 1, GapCause::Ambiguous);
+                    self.note_skipped(seqs.clone());
+                    self.step_past(batch.history(), out.now);
+                    self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
+                } else if is_for_me == Some(true) {
                     self.tell_passed(out);
                     let Some(batch) = opener.open(batch) else { break };
                     self.deliver(batch, out);
@@ -391,7 +398,7 @@ mod tests {
         out.now = Time(now_ms * 1000);
         clock.heard(Time(signed_ms * 1000));
         cursor.advance(
-            (NodeId(0), &mut Opener::default()),
+            (NodeId(0), &rankcast_topology::Sample::new().stream("s", &["r"]).mesh(), &mut Opener::default()),
             &Store::default(),
             &Fetcher::new(),
             &Horizon::new(),

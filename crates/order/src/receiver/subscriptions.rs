@@ -327,9 +327,14 @@ impl Subscriptions {
                 let floor = horizon.first(true).saturating_sub(on_its_way).max(cursor.floor);
                 fetcher.release(cursor.owner, std::mem::replace(&mut cursor.floor, floor)..floor);
             }
-            for (seqs, cause) in
-                cursor.advance((routes.node, &mut self.opener), &self.store, fetcher, horizon, clock, out)
-            {
+            for (seqs, cause) in cursor.advance(
+                (routes.node, &routes.mesh, &mut self.opener),
+                &self.store,
+                fetcher,
+                horizon,
+                clock,
+                out,
+            ) {
                 if cause == GapCause::Expired {
                     self.losses.expired(
                         seqs.start..seqs.end.min(horizon.oldest()),

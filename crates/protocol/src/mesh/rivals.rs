@@ -34,6 +34,7 @@ impl Rivals {
     fn add(&mut self, current: &Mesh, signed: Signed<Topology>) {
         let Ok(rival) = current.vouch(signed) else { return };
         let matters = !current.keys_of_rivals(std::slice::from_ref(&rival)).is_empty()
+            || current.numbers_receivers_unlike(&rival)
             || current.lacks_stream_keys_of(&rival)
             || self.held.iter().any(|held| !rival.is_rival(held))
             || current

@@ -129,6 +129,14 @@ fn show_renewed(side: &Topology, merged: &Topology) {
                 "  ! stream {0} gets a later era: if it halts, run `rankcast log restart {0}`",
                 stream.name
             );
+        } else if 2 * stream.keepers.iter().filter(|it| !merged.nodes.contains_key(it)).count()
+            > stream.keepers.len()
+            && merged.streams.contains_key(&id)
+        {
+            println!(
+                "  ! stream {0} loses most of the keepers of version {1}: if they hold its log, run `rankcast log restart {0}`",
+                stream.name, side.version
+            );
         }
     }
 }

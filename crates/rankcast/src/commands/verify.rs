@@ -60,8 +60,11 @@ pub fn run(args: Args) -> Result<()> {
         println!("verified: batch {seq} of stream {stream}, {} bytes", payload.len());
         println!("  publisher  {:?}, request {}", info.publisher, info.request);
         if !info.to.is_everyone() {
-            let addressees =
-                mesh.nodes.iter().filter(|&(&id, _)| info.to.contains(id)).map(|(_, it)| it.name.as_str());
+            let addressees = mesh.nodes.iter().filter(|(id, _)| mesh.badge(**id).is_some());
+            let addressees = addressees.filter_map(|(&id, node)| match info.to.include(id, &mesh) {
+                Some(is_addressee) => is_addressee.then(|| node.name.clone()),
+                None => Some(format!("perhaps {}", node.name)),
+            });
             println!("  to         {}", Vec::from_iter(addressees).join(", "));
         }
     }

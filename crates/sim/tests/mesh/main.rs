@@ -1,5 +1,6 @@
 //! The mesh lane's work, seen from outside: link reports, new plans and new topologies.
 
+mod addresses;
 mod ages;
 mod convictions;
 mod crowds;

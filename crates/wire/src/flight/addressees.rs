@@ -1,12 +1,27 @@
 //! The receivers that a batch is for.
+//!
+//! ```text
+//! addressees = ids ‖ meaning
+//! ```
+//!
+//! Ids are short, but another topology may have given them to other receivers. So from format 6 the [`Meaning`] says whom
+//! they stand for. Release 0.5.0 wrote none, and reads no further than the ids.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
-use rankcast_topology::NodeId;
+use rankcast_topology::{Badge, Format, NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// The most that one batch's addressees may take. It holds any set among 16,000 consecutive ids, and any 200 ids at all.
-pub const MAX_ADDRESS_BYTES: usize = 2048;
+/// It holds any set among 16,000 consecutive ids, and any 200 ids at all. Release 0.5.0 reads no longer addressees.
+const MAX_ID_BYTES: usize = 2048;
+/// So many addressees have their badges listed. That takes a third of what a keeper allows for beside a batch.
+const MAX_BADGES: usize = 32;
+/// The most that one batch's addressees may take.
+pub const MAX_ADDRESS_BYTES: usize = MAX_ID_BYTES + (MAX_BADGES + 3) * size_of::<Badge>();
 
 /// A set of receivers, or by default everyone. Equal sets have equal bytes, and clones are cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,11 +36,42 @@ enum Form<'a> {
     Bitmap(u32, &'a [u8]),
 }
 
+/// Whom a set's ids stood for at its source.
+#[derive(Default, Serialize, Deserialize)]
+struct Meaning<'a> {
+    /// A digest of the names that the publisher gave.
+    names: [u8; 4],
+    /// The badges of those with the highest ids, in order and end to end. They are the latest to have been added, and so
+    /// the ones that topologies can disagree about.
+    badges: &'a [u8],
+    /// The sum of the others' badges.
+    others: u64,
+}
+
 impl Addressees {
     /// Every receiver.
     pub const EVERYONE: Self = Self(None);
 
-    /// Just these receivers, unless they take more than [`MAX_ADDRESS_BYTES`].
+    /// The `receivers` that `names` stand for in a topology, unless they take more than [`MAX_ADDRESS_BYTES`].
+    pub fn named(names: &[String], receivers: &[NodeId], topology: &Topology) -> Option<Self> {
+        let bare = Self::only(receivers.iter().copied())?;
+        let ids = if topology.format >= Format::Six { bare.ids() } else { Vec::new() };
+        let (others, listed) = ids.split_at(ids.len().saturating_sub(MAX_BADGES));
+        let badges = listed.iter().map(|&id| Some(topology.badge(id)?.0)).collect::<Option<Vec<_>>>()?;
+        let meaning = Meaning {
+            names: names_digest(names),
+            badges: badges.as_flattened(),
+            others: sum(others, topology)?,
+        };
+        let bytes = [bare.bytes(), &crate::encode(&meaning)].concat();
+        if topology.format < Format::Six && bytes.len() > MAX_ID_BYTES {
+            Some(bare)
+        } else {
+            Self::from_bytes(&bytes)
+        }
+    }
+
+    /// Just these ids, as release 0.5.0 wrote them, unless they are too many.
     pub fn only(receivers: impl IntoIterator<Item = NodeId>) -> Option<Self> {
         let ids = Vec::from_iter(BTreeSet::from_iter(receivers.into_iter().map(|node| node.0)));
         let (mut runs, mut end) = (Vec::new(), 0);
@@ -35,12 +81,15 @@ impl Addressees {
         }
         let lowest = ids.first().copied().unwrap_or(0);
         let bitmap_len = (end - u64::from(lowest)).div_ceil(8) as usize;
+        let of = |form: Form| {
+            Self::from_bytes(&crate::encode(&form)).filter(|it| it.bytes().len() <= MAX_ID_BYTES)
+        };
         if runs.len() <= bitmap_len + 1 {
-            return Self::from_bytes(&crate::encode(&Form::Runs(&runs)));
+            return of(Form::Runs(&runs));
         }
         let mut bitmap = vec![0; bitmap_len];
         ids.iter().map(|id| id - lowest).for_each(|bit| bitmap[bit as usize / 8] |= 1 << (bit % 8));
-        Self::from_bytes(&crate::encode(&Form::Bitmap(lowest, &bitmap)))
+        of(Form::Bitmap(lowest, &bitmap))
     }
 
     /// Whether it is [`Self::EVERYONE`].
@@ -48,31 +97,79 @@ impl Addressees {
         self.0.is_none()
     }
 
-    /// Whether a receiver is among them.
-    pub fn contains(&self, receiver: NodeId) -> bool {
-        match self.form() {
-            None => true,
-            Some(Form::Runs(bytes)) => runs(bytes).any(|run| run.contains(&receiver.0.into())),
-            Some(Form::Bitmap(lowest, bits)) => {
-                receiver.0.checked_sub(lowest).is_some_and(|bit| is_set(bits, bit))
+    /// Whether one of a topology's receivers is among them, if that can be told. It always can where every addressee's
+    /// badge is listed.
+    pub fn include(&self, receiver: NodeId, topology: &Topology) -> Option<bool> {
+        let Some((form, meaning)) = self.parts() else { return Some(true) };
+        let badges = meaning.badges.as_chunks().0;
+        if topology.badge(receiver).is_some_and(|badge| badges.contains(&badge.0)) {
+            return Some(true);
+        }
+        let ids = if badges.is_empty() { Vec::new() } else { self.ids() };
+        let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
+        if topology.format < Format::Six && listed.contains(&receiver) {
+            // Its topology does not say what its first key was.
+            return None;
+        }
+        let is_unlisted = |id| listed.first().is_none_or(|&first| id < first) && form.contains(id);
+        let agrees = sum(others, topology).filter(|_| !badges.is_empty()).map(|sum| sum == meaning.others);
+        let mut doubts = topology.doubtful_ids().filter(|&(_, id)| is_unlisted(id)).peekable();
+        let is_sure = match agrees {
+            Some(true) => true,
+            // The source gives some of these ids to other receivers, and nothing here shows which.
+            Some(false) if doubts.peek().is_none() => false,
+            _ => doubts.all(|(doubter, _)| doubter != receiver),
+        };
+        is_sure.then(|| is_unlisted(receiver))
+    }
+
+    /// The ids that a topology has for them, if that can be told. One that it has removed keeps the id that it had.
+    pub fn receivers(&self, topology: &Topology) -> Option<BTreeSet<NodeId>> {
+        let (ids, badges) = (self.ids(), self.parts()?.1.badges.as_chunks().0);
+        let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
+        let is_sure = match sum(others, topology).filter(|_| !badges.is_empty()) {
+            Some(sum) => sum == self.parts()?.1.others,
+            None => topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err()),
+        };
+        let bearers = std::cell::LazyCell::new(|| {
+            BTreeMap::from_iter(topology.nodes.keys().filter_map(|&id| Some((topology.badge(id)?, id))))
+        });
+        let find = |(&id, &badge): (&NodeId, _)| match topology.badge(id) {
+            Some(own) if own == Badge(badge) => Some(id),
+            _ => bearers
+                .get(&Badge(badge))
+                .copied()
+                .or((topology.has_given_out(id) && topology.key(id).is_none()).then_some(id)),
+        };
+        let found = listed.iter().zip(badges).map(find).chain(others.iter().copied().map(Some));
+        is_sure.then(|| found.collect())?
+    }
+
+    /// A digest of the names that they were given by, if it was signed.
+    pub(super) fn names(&self) -> Option<[u8; 4]> {
+        Some(self.parts()?.1.names).filter(|&names| names != [0; 4])
+    }
+
+    /// Their ids at the source, in order.
+    fn ids(&self) -> Vec<NodeId> {
+        /// Twice the nodes of the largest topology. A few false bytes could list billions.
+        const MOST: usize = 60_000;
+        match self.parts() {
+            None => Vec::new(),
+            Some((Form::Runs(bytes), _)) => {
+                runs(bytes).flatten().take(MOST).map(|id| NodeId(id as u32)).collect()
             }
+            Some((Form::Bitmap(lowest, bits), _)) => (0..8 * bits.len() as u32)
+                .filter(|&bit| is_set(bits, bit))
+                .map(|bit| NodeId(lowest.saturating_add(bit)))
+                .collect(),
         }
     }
 
-    /// Their ids in order, unless it is everyone.
-    pub fn receivers(&self) -> Option<Vec<NodeId>> {
-        Some(match self.form()? {
-            Form::Runs(bytes) => runs(bytes).flatten().map(|id| NodeId(id as u32)).collect(),
-            Form::Bitmap(lowest, bits) => (0..8 * bits.len() as u32)
-                .filter(|&bit| is_set(bits, bit))
-                .map(|bit| NodeId(lowest + bit))
-                .collect(),
-        })
-    }
-
-    /// Bytes that are in neither form name nobody.
-    fn form(&self) -> Option<Form<'_>> {
-        Some(postcard::from_bytes(self.0.as_ref()?).unwrap_or(Form::Runs(&[])))
+    /// Everyone has no parts. Bytes that are in neither form name nobody.
+    fn parts(&self) -> Option<(Form<'_>, Meaning<'_>)> {
+        let (form, rest) = postcard::take_from_bytes(self.0.as_ref()?).unwrap_or((Form::Runs(&[]), &[]));
+        Some((form, postcard::from_bytes(rest).unwrap_or_default()))
     }
 
     /// Everyone takes no byte.
@@ -83,6 +180,27 @@ impl Addressees {
     pub(super) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         (bytes.len() <= MAX_ADDRESS_BYTES).then(|| Self((!bytes.is_empty()).then(|| bytes.into())))
     }
+}
+
+impl Form<'_> {
+    fn contains(&self, id: NodeId) -> bool {
+        match *self {
+            Form::Runs(bytes) => runs(bytes).any(|run| run.contains(&id.0.into())),
+            Form::Bitmap(lowest, bits) => id.0.checked_sub(lowest).is_some_and(|bit| is_set(bits, bit)),
+        }
+    }
+}
+
+/// The sum of some receivers' badges, if the topology has them all.
+fn sum(ids: &[NodeId], topology: &Topology) -> Option<u64> {
+    ids.iter().try_fold(0, |sum: u64, &id| Some(sum.wrapping_add(u64::from_le_bytes(topology.badge(id)?.0))))
+}
+
+/// The same for the same names, in any order and letter case.
+pub(super) fn names_digest(names: &[String]) -> [u8; 4] {
+    let names = BTreeSet::from_iter(names.iter().map(|name| name.trim().to_lowercase()));
+    let hash = blake3::hash(&crate::encode(&names));
+    std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
 fn runs(mut bytes: &[u8]) -> impl Iterator<Item = Range<u64>> {
@@ -120,13 +238,18 @@ mod tests {
         let ids = BTreeSet::from_iter(ids.map(NodeId));
         let set = Addressees::only(ids.iter().rev().copied())?;
         let near = ids.iter().flat_map(|id| [id.0.wrapping_sub(1), id.0, id.0.wrapping_add(1)]);
-        assert!(near.chain(0..1000).map(NodeId).all(|id| set.contains(id) == ids.contains(&id)));
+        assert!(
+            near.chain(0..1000)
+                .map(NodeId)
+                .all(|id| set.parts().unwrap().0.contains(id) == ids.contains(&id))
+        );
         Some(set.bytes().len())
     }
 
     #[test]
     fn a_set_holds_just_its_ids_in_few_bytes() {
-        assert!(Addressees::EVERYONE.contains(NodeId(7)));
+        let mesh = rankcast_topology::Sample::new().stream("s", &["r"]).mesh();
+        assert_eq!(Addressees::EVERYONE.include(NodeId(7), &mesh), Some(true));
         assert_eq!([size(0..0), size(17..18), size(300..450)], [Some(2), Some(4), Some(6)]);
         assert_eq!(size((200..1100).step_by(2)), Some(117));
         assert!(size((5..16_005).step_by(2)).is_some());

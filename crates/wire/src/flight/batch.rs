@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{MessageKey, NodeId, Verified};
+use rankcast_topology::{MessageKey, NodeId, Topology, Verified};
 
 use super::{Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion};
 use crate::History;
@@ -72,9 +72,9 @@ impl Batch {
         }
     }
 
-    /// Whether a receiver is among its addressees.
-    pub fn is_for(&self, receiver: NodeId) -> bool {
-        self.info().to.contains(receiver)
+    /// Whether one of a topology's receivers is among its addressees, if that can be told.
+    pub fn is_for(&self, receiver: NodeId, topology: &Topology) -> Option<bool> {
+        self.info().to.include(receiver, topology)
     }
 
     /// The age past which it is stale.

@@ -14,7 +14,8 @@ use rankcast_topology::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES, Seal,
+    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES,
+    RequestTerms, Seal,
     attestation::{Tree, leaf},
     batch_hash,
 };
@@ -91,6 +92,11 @@ impl<'a> Record<'a> {
             valid_for_ms,
             to,
         })
+    }
+
+    /// What its request said beyond its bytes.
+    pub fn terms(&self) -> RequestTerms {
+        RequestTerms::signed(self.valid_for_ms, &Addressees::from_bytes(self.to).unwrap_or_default())
     }
 
     pub(super) fn info(&self) -> Option<BatchInfo> {

@@ -9,6 +9,7 @@ mod header;
 mod layout;
 mod packer;
 mod seal;
+mod terms;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub use packer::{Hashed, Packed, Packer};
 use rankcast_topology::{Code, Hash, SecretKey, Topology, Verified, flight_gap};
 pub use seal::{Seal, request_fingerprint};
 use serde::{Deserialize, Serialize};
+pub use terms::RequestTerms;
 
 /// The most generations in a flight.
 pub const MAX_FLIGHT_GENERATIONS: usize = 16;

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use rankcast_topology::{Format, Hash, MAX_BUNDLED_BYTES};
 
-use super::{BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle};
+use super::{
+    Addressees, BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle,
+};
 use crate::api::Publish;
 
 /// A batch with its hash, so that a source hashes it only once.
@@ -15,13 +17,20 @@ pub struct Hashed {
 }
 
 impl Hashed {
-    /// Hashes a batch of 1 to [`MAX_BATCH_BYTES`](crate::MAX_BATCH_BYTES).
-    pub fn new(Publish { publisher, request, valid_for_ms, to, payload, .. }: Publish) -> Self {
+    /// Hashes a batch of 1 to [`MAX_BATCH_BYTES`](crate::MAX_BATCH_BYTES). It is for everyone until it is [addressed](Self::addressed).
+    pub fn new(Publish { publisher, request, valid_for_ms, payload, .. }: Publish) -> Self {
         Self {
-            info: BatchInfo { publisher, request, valid_for_ms, to, seal: None },
+            info: BatchInfo { publisher, request, valid_for_ms, to: Addressees::EVERYONE, seal: None },
             hash: batch_hash(&payload),
             payload,
         }
+    }
+
+    /// The same batch, for these receivers.
+    #[must_use]
+    pub fn addressed(mut self, to: Addressees) -> Self {
+        self.info.to = to;
+        self
     }
 
     /// What its publisher said of it.

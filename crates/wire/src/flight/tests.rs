@@ -12,7 +12,7 @@ fn publish(nth: usize, len: usize) -> Publish {
         epoch: None,
         valid_for_ms: nth.is_multiple_of(4).then_some(nth as u32),
         made: None,
-        to: Addressees::only([NodeId(nth as u32)]).filter(|_| nth % 5 == 1).unwrap_or_default(),
+        to: Vec::new(),
         payload: nth.to_le_bytes().into_iter().cycle().take(len).collect(),
     }
 }
@@ -37,7 +37,10 @@ fn header() -> FlightHeader {
 /// As many of these as fit in a flight, and that flight as a receiver gets it.
 fn pack(lens: impl IntoIterator<Item = usize>, format: Format) -> (Vec<Hashed>, Flight) {
     let (mut packer, mut sent) = (Packer::new(format), Vec::new());
-    for batch in lens.into_iter().enumerate().map(|(nth, len)| Hashed::new(publish(nth, len))) {
+    let to = |nth| Addressees::only([NodeId(nth as u32)]).filter(|_| nth % 5 == 1).unwrap_or_default();
+    for batch in
+        lens.into_iter().enumerate().map(|(nth, len)| Hashed::new(publish(nth, len)).addressed(to(nth)))
+    {
         if !packer.has_room(&batch) {
             break;
         }

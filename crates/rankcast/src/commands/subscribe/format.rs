@@ -69,6 +69,7 @@ pub fn notice(kind: &Kind) -> String {
                 GapCause::Expired => "they expired",
                 GapCause::LogRestarted => "an operator restarted the log",
                 GapCause::Diverged => "an operator restarted the log, which also lacks earlier ones",
+                GapCause::Ambiguous => "topologies disagree about whether they are for this receiver",
                 GapCause::Unvouched => {
                     return format!(
                         "the position has no history, so nothing before {} is vouched for",
@@ -99,17 +100,18 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
             "header": base64(&batch.header),
         }),
         Kind::Gap { seqs, cause, notice } => json!({
-            "event": "gap",
-            "first": seqs.start,
-            "next": seqs.end,
-            "cause": match cause {
-                GapCause::Expired => "expired",
-                GapCause::LogRestarted => "log_restarted",
-                GapCause::Diverged => "diverged",
-                GapCause::Unvouched => "unvouched",
-            },
-            "notice": base64(notice),
-        }),
+                    "event": "gap",
+                    "first": seqs.start,
+                    "next": seqs.end,
+                    "cause": match cause {
+                        GapCause::Expired => "expired",
+                        GapCause::LogRestarted => "log_restarted",
+                        GapCause::Diverged => "diverged",
+        GapCause::Ambiguous => "ambiguous",
+                        GapCause::Unvouched => "unvouched",
+                    },
+                    "notice": base64(notice),
+                }),
         Kind::State(state) => json!({"event": "state", "state": format!("{state:?}").to_lowercase()}),
     };
     object["stream"] = json!(stream);

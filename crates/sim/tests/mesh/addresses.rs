@@ -1,0 +1,183 @@
+//! Addressed commands, while the topology forks and changes.
+
+use std::time::Duration;
+
+use rankcast_protocol::machine;
+use rankcast_sim::{Happening, World};
+use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{
+    Lane,
+    api::{Answer, Delivery, Outcome, Publish, Request, Start},
+    encode,
+};
+
+const STREAM: Lane = Lane::Stream(StreamId(0));
+
+struct Grid {
+    world: World,
+    mesh: Mesh,
+}
+
+fn sample(format: Format) -> Sample {
+    let mut sample =
+        Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]).receiver("y", &["r"]);
+    sample.draft.format = Some(format);
+    sample
+}
+
+fn with_east(mut sample: Sample, member: &str) -> Sample {
+    sample.draft.nodes.iter_mut().find(|node| node.name == member).unwrap().groups = vec!["east".into()];
+    sample
+}
+
+impl Grid {
+    fn new(mesh: Mesh) -> Self {
+        let mut world = World::new(1, Box::new(machine));
+        for (&id, node) in &mesh.nodes {
+            world.install(id, Sample::key(&node.name), mesh.clone());
+            world.start(id);
+        }
+        let mut grid = Self { world, mesh };
+        grid.wait(2);
+        grid
+    }
+
+    fn id(&self, name: &str) -> NodeId {
+        self.mesh.node_named(name).unwrap()
+    }
+
+    fn wait(&mut self, seconds: u64) -> Vec<Answer> {
+        let limit = self.world.now() + Duration::from_secs(seconds);
+        let answer = |it| if let Happening::Reply(_, reply) = it { Some(reply.answer) } else { None };
+        std::iter::from_fn(|| self.world.run_until(limit)).filter_map(answer).collect()
+    }
+
+    fn offer(&mut self, source: &str, request: u64, to: &[&str], valid_for_ms: Option<u32>) {
+        let publish = Publish {
+            publisher: "p".into(),
+            request,
+            resumes: false,
+            repeats: false,
+            epoch: None,
+            made: None,
+            valid_for_ms,
+            to: to.iter().map(|&name| name.into()).collect(),
+            payload: vec![7; 48_000].into(),
+        };
+        self.world.request(self.id(source), STREAM, Request::Publish { ticket: request, publish });
+    }
+
+    fn is_committed(&mut self, source: &str, request: u64, to: &[&str], valid_for_ms: Option<u32>) -> bool {
+        self.offer(source, request, to, valid_for_ms);
+        match &self.wait(1)[..] {
+            [Answer::Outcome(Outcome::Committed(_))] => true,
+            [Answer::Outcome(Outcome::NotSent { retry: false, .. })] => false,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn apply(&mut self, mesh: Mesh) {
+        self.world.request(
+            self.id("r"),
+            Lane::Mesh,
+            Request::Apply { ticket: 0, topology: encode(mesh.signed()) },
+        );
+        self.mesh = mesh;
+    }
+
+    /// What a receiver's subscriber gets for each number.
+    fn read(&mut self, receiver: NodeId) -> Vec<String> {
+        let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false };
+        self.world.request(receiver, STREAM, subscribe);
+        let got = |answer| match answer {
+            Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
+            Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
+                seqs.map(|_| format!("{cause:?}")).collect()
+            }
+            _ => Vec::new(),
+        };
+        self.wait(5).into_iter().flat_map(got).collect()
+    }
+}
+
+#[test]
+fn a_receiver_beyond_a_fork_takes_no_command_for_the_one_that_has_its_id_at_the_source() {
+    for (format, expected) in [(Format::Six, "Passed"), (Format::Five, "Ambiguous")] {
+        let common = sample(format).link("r", "far");
+        let west = common.clone().receiver("west", &["r"]).after(&common.mesh());
+        let east = common.clone().receiver("other", &["far"]).after(&common.mesh());
+        let (mut grid, shared_id) = (Grid::new(common.mesh()), east.node_named("other").unwrap());
+        grid.world.kill(grid.id("far"));
+        grid.apply(west);
+        for (id, name) in [(grid.id("far"), "far"), (shared_id, "other")] {
+            grid.world.install(id, Sample::key(name), east.clone());
+            grid.world.start(id);
+        }
+        grid.wait(5);
+        assert!(grid.is_committed("s", 1, &["west"], None) && grid.is_committed("s", 2, &[], None));
+        assert_eq!(grid.read(shared_id), [expected, "Batch"]);
+    }
+}
+
+#[test]
+fn a_group_is_looked_up_as_a_batch_gets_its_number_however_long_it_has_queued() {
+    let mut slow = sample(Format::Six);
+    slow.draft.streams[0].rate = 10;
+    let mut grid = Grid::new(with_east(slow.clone(), "x").mesh());
+    (1..=100).for_each(|request| grid.offer("s", request, &["east"], None));
+    let mut early = grid.wait(1).len();
+    grid.apply(with_east(slow, "y").after(&grid.mesh));
+    early += grid.wait(1).len();
+    grid.wait(10);
+    assert!(early < 80);
+    assert_eq!(grid.read(grid.id("x"))[early..], vec!["Passed"; 100 - early]);
+    assert_eq!(grid.read(grid.id("y"))[early..], vec!["Batch"; 100 - early]);
+}
+
+#[test]
+fn a_repeat_is_committed_only_with_the_same_names_and_validity_at_any_writer() {
+    for format in [Format::Five, Format::Six] {
+        let mut grid = Grid::new(with_east(sample(format), "x").mesh());
+        let check = |grid: &mut Grid, source, request| {
+            assert!(grid.is_committed(source, request, &["east", "y"], Some(900)));
+            assert!(grid.is_committed(source, request, &["Y", "east"], Some(900)));
+            for (to, valid_for_ms) in [(&["y"][..], Some(900)), (&[], Some(900)), (&["east", "y"], None)] {
+                assert!(!grid.is_committed(source, request, to, valid_for_ms));
+            }
+        };
+        [1, 2, 1].into_iter().for_each(|request| check(&mut grid, "s", request));
+        // The group goes, and another source writes.
+        grid.apply(sample(format).after(&grid.mesh));
+        grid.world.request(grid.id("t"), STREAM, Request::Takeover { ticket: 0 });
+        grid.wait(2);
+        check(&mut grid, "t", 1);
+        // By now the last request is only in checkpoints.
+        grid.wait(120);
+        for name in ["s-k1", "s-k2", "s-k3", "t"] {
+            grid.world.kill(grid.id(name));
+            grid.world.start(grid.id(name));
+            grid.wait(5);
+        }
+        check(&mut grid, "t", 2);
+    }
+}
+
+#[test]
+fn a_merge_from_either_side_keeps_the_ids_by_which_a_log_knows_its_members() {
+    let first = sample(Format::Six);
+    let grown = |sample: Sample| sample.spare("new-keeper", &["r"]).standby("new-source", &["r"]);
+    let west = grown(first.clone()).after(&first.mesh());
+    let east = first.clone().receiver("a", &["r"]).receiver("b", &["r"]);
+    let (both, east) = (grown(east.clone()), east.after(&first.mesh()));
+    for (own, other) in [(&west, &east), (&east, &west)] {
+        let merged = both.draft.sign(Some(&own.merged_with(other)), &Sample::key("operator")).unwrap();
+        assert_eq!([merged.descends_from(own), merged.descends_from(other)], [Ok(()), Ok(())]);
+        for name in ["new-keeper", "new-source"] {
+            assert_eq!(merged.node_named(name), west.node_named(name));
+        }
+    }
+    // One that is deleted and added again is another, and a version that knows nothing of it is a fork.
+    let deleted = first.after(&west);
+    assert_ne!(grown(first.clone()).after(&deleted).node_named("new-keeper"), west.node_named("new-keeper"));
+    assert!(grown(first).after(&west).descends_from(&deleted).is_err());
+}

@@ -1,0 +1,188 @@
+//! What tells nodes apart across versions. A counted id does not: each side of a fork, and a version that was abandoned,
+//! may give it to another node, and a merge then changes it. See journal/badges.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Format, NodeId, PublicKey, Role, Topology, encode};
+
+/// Ids from here on come from names, and lower ones are counted.
+const FIRST_NAMED_ID: NodeId = NodeId(1 << 31);
+
+/// What a batch calls a receiver, from format 6: the start of its first key. It stays through new keys, names and ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Badge(pub [u8; 8]);
+
+impl Badge {
+    fn of(bytes: [u8; 32]) -> Self {
+        Self(std::array::from_fn(|at| bytes[at]))
+    }
+}
+
+/// What a version remembers of who its nodes have been.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Identities {
+    /// The receivers whose badges are not the starts of their present keys.
+    badges: BTreeMap<NodeId, Badge>,
+    /// Receivers, each with an id that has stood for it in one version, and not in another.
+    doubtful: BTreeSet<(NodeId, NodeId)>,
+    /// The named ids of nodes that have been deleted.
+    retired: BTreeSet<NodeId>,
+    /// In the stand-in for a merge: the nodes of both sides.
+    #[serde(skip)]
+    merged: Vec<Member>,
+}
+
+/// A node, as one version knows it.
+#[derive(Clone, Debug, PartialEq)]
+struct Member {
+    id: NodeId,
+    /// In lower case.
+    name: String,
+    key: PublicKey,
+    role: Role,
+    badge: Badge,
+    /// Whether that version records badges. Otherwise a new key changes one, and only the name is left.
+    is_badged: bool,
+    doubtful: Vec<NodeId>,
+}
+
+impl Topology {
+    /// A receiver's badge. Below format 6, it lasts only as long as the key.
+    pub fn badge(&self, id: NodeId) -> Option<Badge> {
+        let node = self.nodes.get(&id).filter(|node| node.role == Role::Receiver)?;
+        Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
+    }
+
+    /// Receivers, each with an id that by itself does not show whether that receiver is meant.
+    pub fn doubtful_ids(&self) -> impl Iterator<Item = (NodeId, NodeId)> + Clone {
+        self.extensions.identities.doubtful.iter().copied()
+    }
+
+    /// Whether this version or an earlier one has had a node with this id.
+    pub fn has_given_out(&self, id: NodeId) -> bool {
+        id < self.unused.0 || self.nodes.contains_key(&id) || self.extensions.identities.retired.contains(&id)
+    }
+
+    /// The named ids that this version or an earlier one has given out.
+    pub(crate) fn named_ids(&self) -> impl Iterator<Item = NodeId> {
+        let Identities { retired, merged, .. } = &self.extensions.identities;
+        let ids = self.nodes.keys().chain(retired).chain(merged.iter().map(|member| &member.id));
+        ids.copied().filter(|&id| id >= FIRST_NAMED_ID)
+    }
+
+    /// The ids that a new source or keeper may get in the next version, the best first. Its log knows it by its id, so no
+    /// merge may change that. It comes from the name, so the other side of a fork gives it to no other node.
+    pub(crate) fn free_ids_for(&self, name: &str) -> impl Iterator<Item = NodeId> + use<'_> {
+        let name = name.to_lowercase();
+        let id = move |attempt: u32| {
+            let hash = blake3::derive_key("rankcast node id 1", &encode(&(&name, attempt)));
+            NodeId(u32::from_le_bytes(std::array::from_fn(|at| hash[at])) | FIRST_NAMED_ID.0)
+        };
+        let is_free =
+            |id: &_| !self.nodes.contains_key(id) && !self.extensions.identities.retired.contains(id);
+        (0..).map(id).filter(is_free)
+    }
+
+    /// Has the stand-in for a merge remember both `sides`.
+    pub(crate) fn merge_identities(&mut self, sides: [&Self; 2]) {
+        let own = &mut self.extensions.identities;
+        own.merged = sides.into_iter().flat_map(Self::members).collect();
+        own.retired.extend(sides.into_iter().flat_map(|side| &side.extensions.identities.retired));
+    }
+
+    /// Its receivers, each with an id whose meaning for that receiver is another in a `rival` version.
+    fn ids_disputed_by(&self, rival: &Self) -> BTreeSet<(NodeId, NodeId)> {
+        doubts(&self.receiving_members(), &rival.receiving_members())
+    }
+
+    /// Whether a `rival` version puts more ids in doubt.
+    pub fn numbers_receivers_unlike(&self, rival: &Self) -> bool {
+        !self.ids_disputed_by(rival).is_subset(&self.extensions.identities.doubtful)
+    }
+
+    /// Doubts the ids that a batch from beyond a fork may use otherwise.
+    pub(crate) fn doubt_ids_of(&mut self, rival: &Self) {
+        let disputed = self.ids_disputed_by(rival);
+        self.extensions.identities.doubtful.extend(disputed);
+    }
+
+    fn members(&self) -> Vec<Member> {
+        let Identities { doubtful, merged, .. } = &self.extensions.identities;
+        let member = |(&id, node): (&NodeId, &crate::Node)| Member {
+            id,
+            name: node.name.to_lowercase(),
+            key: node.key,
+            role: node.role,
+            badge: self.badge(id).unwrap_or(Badge::of(node.key.0)),
+            is_badged: self.format >= Format::Six,
+            doubtful: doubtful.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|pair| pair.1).collect(),
+        };
+        if merged.is_empty() { self.nodes.iter().map(member).collect() } else { merged.clone() }
+    }
+
+    fn receiving_members(&self) -> Vec<Member> {
+        self.members().into_iter().filter(|member| member.role == Role::Receiver).collect()
+    }
+}
+
+/// Fills in who `topology`'s nodes were in `previous`.
+pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
+    let (before, mut now) = (previous.receiving_members(), topology.receiving_members());
+    pass_badges(&before, &mut now, topology.version);
+    let is_recorded = |member: &&Member| member.is_badged && member.badge != Badge::of(member.key.0);
+    // Below format 6 new batches have only ids, so those that are in use must count.
+    let has_room = |(_, id): &(NodeId, NodeId)| {
+        topology.format >= Format::Six
+            || (topology.format == Format::Five && !topology.nodes.contains_key(id))
+    };
+    topology.extensions.identities = Identities {
+        badges: now.iter().filter(is_recorded).map(|member| (member.id, member.badge)).collect(),
+        doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),
+        retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),
+        merged: Vec::new(),
+    };
+}
+
+/// Gives each receiver the badge that its key had `before`, or else its name, or else one that nobody has.
+fn pass_badges(before: &[Member], now: &mut [Member], version: u64) {
+    let (mut taken, mut left) = (BTreeSet::new(), Vec::from_iter(now));
+    for is_badged in [true, false] {
+        // In a merge, the signer's own side comes first, and wins.
+        let before = || before.iter().rev().filter(|member| member.is_badged == is_badged);
+        let by_key = BTreeMap::from_iter(before().map(|member| (member.key, member.badge)));
+        let by_name = BTreeMap::from_iter(before().map(|member| (&member.name[..], member.badge)));
+        let mut give = |member: &mut Member, badge: Option<&Badge>| {
+            badge.filter(|&&badge| taken.insert(badge)).map(|&badge| member.badge = badge).is_some()
+        };
+        left.retain_mut(|member| !give(member, by_key.get(&member.key)));
+        left.retain_mut(|member| !give(member, by_name.get(&member.name[..])));
+    }
+    for member in left {
+        // Its key was the first of a receiver that has another by now.
+        if !taken.insert(member.badge) {
+            member.badge = Badge::of(blake3::derive_key("rankcast badge 1", &encode(&(member.key, version))));
+        }
+    }
+}
+
+/// Each of `own`, with the ids that mean it in only one of the two lists.
+fn doubts(own: &[Member], others: &[Member]) -> BTreeSet<(NodeId, NodeId)> {
+    let by_id = BTreeMap::from_iter(own.iter().map(|member| (member.id, member)));
+    let by_badge = BTreeMap::from_iter(own.iter().map(|member| (member.badge, member)));
+    let by_name = BTreeMap::from_iter(own.iter().map(|member| (&member.name, member)));
+    let mut doubts = BTreeSet::new();
+    for other in others {
+        for own in
+            [by_id.get(&other.id), by_badge.get(&other.badge), by_name.get(&other.name)].into_iter().flatten()
+        {
+            let is_same =
+                own.badge == other.badge || (own.name == other.name && !(own.is_badged && other.is_badged));
+            doubts.extend((is_same != (own.id == other.id)).then_some((own.id, other.id)));
+            doubts.extend(other.doubtful.iter().filter(|_| is_same).map(|&id| (own.id, id)));
+        }
+    }
+    doubts
+}

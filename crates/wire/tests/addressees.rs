@@ -1,0 +1,149 @@
+//! Whom a batch is for, when its source and its receiver hold different topologies.
+
+use std::collections::BTreeSet;
+
+use rankcast_topology::{Directory, Format, Mesh, NodeId, Role, Sample, StreamId, Topology, draft};
+use rankcast_wire::Addressees;
+
+const STREAM: StreamId = StreamId(0);
+
+struct Dice(blake3::OutputReader);
+
+impl Dice {
+    fn below(&mut self, end: usize) -> usize {
+        let mut bytes = [0; 4];
+        self.0.fill(&mut bytes);
+        u32::from_le_bytes(bytes) as usize % end
+    }
+
+    fn word(&mut self) -> String {
+        format!("n{}", self.below(usize::MAX))
+    }
+}
+
+/// A substation's site is the truth about which one it is. Its name, key and id all change.
+fn add(sample: &mut Sample, name: &str, site: &str) {
+    let address = std::net::SocketAddr::from(([127, 0, 0, 1], 1));
+    let mut node = draft::Node::new(name, Role::Receiver, Sample::key(site).public(), address);
+    (node.address, node.site, node.groups) = (None, Some(site.into()), vec!["east".into()]);
+    sample.draft.nodes.push(node);
+}
+
+fn sign(sample: &Sample, previous: Option<&Topology>) -> Mesh {
+    let receivers = sample.draft.nodes.iter().filter(|node| node.role == Role::Receiver);
+    let linked = receivers.fold(sample.clone(), |linked, node| linked.link("r", &node.name));
+    linked.draft.sign(previous, &Sample::key("operator")).unwrap()
+}
+
+fn first(format: Format, receivers: usize) -> (Sample, Mesh) {
+    let mut sample = Sample::new().stream("s", &["r"]);
+    sample.draft.format = Some(format);
+    (0..receivers).map(|nth| format!("x{nth}")).for_each(|name| add(&mut sample, &name, &name));
+    let mesh = sign(&sample, None);
+    (sample, mesh)
+}
+
+/// Each version is made from any earlier one, so most are forks or have been abandoned.
+fn draw_versions(format: Format, receivers: usize, dice: &mut Dice) -> Vec<Mesh> {
+    let mut versions = vec![first(format, receivers)];
+    let fixed = versions[0].0.draft.nodes.len() - receivers + 1;
+    for _ in 0..10 {
+        let (mut sample, previous) = versions[dice.below(versions.len())].clone();
+        let mut base = Topology::clone(&previous);
+        let (at, word) = (fixed + dice.below(sample.draft.nodes.len() - fixed), dice.word());
+        match dice.below(8) {
+            0 if sample.draft.nodes.len() > fixed + 1 => drop(sample.draft.nodes.remove(at)),
+            1 => sample.draft.nodes[at].key = Sample::key(&word).public().to_string(),
+            2 if format == Format::Six => sample.draft.nodes[at].name = word,
+            3 => sample.draft.nodes[at].groups.clear(),
+            4 | 5 => {
+                let (theirs, other) = &versions[dice.below(versions.len())];
+                let is_new = |node: &&draft::Node| sample.draft.nodes.iter().all(|own| own.site != node.site);
+                sample.draft.nodes.extend(Vec::from_iter(theirs.draft.nodes.iter().filter(is_new).cloned()));
+                base = base.merged_with(other);
+            }
+            _ => add(&mut sample, &word, &word),
+        }
+        let mesh = sign(&sample, Some(&base));
+        versions.push((sample, mesh));
+    }
+    versions.into_iter().map(|(_, mesh)| mesh).collect()
+}
+
+fn address(mesh: &Mesh, name: &str) -> (Addressees, BTreeSet<String>) {
+    let names = [name.to_owned()];
+    let ids = Directory::new(mesh, STREAM).resolve(&names).unwrap();
+    (Addressees::named(&names, &ids, mesh).unwrap(), ids.iter().map(|&id| site(mesh, id)).collect())
+}
+
+fn site(mesh: &Mesh, id: NodeId) -> String {
+    mesh.nodes[&id].site.clone().unwrap()
+}
+
+/// Sends from each version to each, and checks that no answer is wrong. Returns how many were given, and how many not.
+fn judge(format: Format, receivers: usize, knows_rival: bool, seeds: u8) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for seed in 0..seeds {
+        let versions =
+            draw_versions(format, receivers, &mut Dice(blake3::Hasher::new().update(&[seed]).finalize_xof()));
+        for (source, own) in versions.iter().flat_map(|source| versions.iter().map(move |own| (source, own)))
+        {
+            let own =
+                if knows_rival { own.with_rival_keys(std::slice::from_ref(source)) } else { own.clone() };
+            let latest = Vec::from_iter(source.receivers(STREAM)).into_iter().rev().take(5);
+            for name in latest.map(|id| source.node_name(id)).chain(["east".into()]) {
+                let (to, sites) = address(source, &name);
+                let waited_for = to.receivers(&own);
+                for id in own.receivers(STREAM) {
+                    let (answer, truth) = (to.include(id, &own), sites.contains(&site(&own, id)));
+                    assert_ne!(answer, Some(!truth), "seed {seed}: {name} at {}", own.node_name(id));
+                    assert!(waited_for.as_ref().is_none_or(|ids| ids.contains(&id) == truth), "seed {seed}");
+                    counts[usize::from(answer.is_none())] += 1;
+                }
+            }
+        }
+    }
+    counts
+}
+
+#[test]
+fn every_receiver_can_tell_through_forks_merges_new_keys_new_names_and_changes_of_groups() {
+    assert_eq!(judge(Format::Six, 4, false, 60)[1], 0);
+}
+
+#[test]
+fn a_group_too_large_to_list_is_never_misjudged_and_seldom_in_doubt() {
+    let [told, untold] = judge(Format::Six, 60, true, 10);
+    assert!(1000 * untold < told, "{untold} of {told}");
+}
+
+#[test]
+fn bare_ids_are_never_misjudged_by_a_receiver_that_has_seen_the_sources_version() {
+    let [told, untold] = judge(Format::Five, 4, true, 30);
+    assert!(untold > 0 && 10 * untold < told, "{untold} of {told}");
+}
+
+#[test]
+fn a_large_group_from_an_unknown_fork_reaches_none_of_those_who_have_its_ids() {
+    let (sample, base) = first(Format::Six, 0);
+    let [west, east] = ["w", "e"].map(|side| {
+        let mut sample = sample.clone();
+        (0..100).map(|nth| format!("{side}{nth}")).for_each(|name| add(&mut sample, &name, &name));
+        sign(&sample, Some(&base))
+    });
+    let (to, _) = address(&west, "east");
+    assert!(west.receivers(STREAM).all(|id| to.include(id, &west) == Some(true)));
+    assert!(east.receivers(STREAM).all(|id| to.include(id, &east) != Some(true)));
+}
+
+#[test]
+fn a_new_substation_under_a_former_ones_name_gets_none_of_its_commands() {
+    let (mut sample, before) = first(Format::Six, 2);
+    sample.draft.nodes.last_mut().unwrap().name = "old".into();
+    add(&mut sample, "x1", "elsewhere");
+    let (after, (to, _)) = (sign(&sample, Some(&before)), address(&before, "x1"));
+    assert_eq!(
+        ["old", "x1"].map(|name| to.include(after.node_named(name).unwrap(), &after)),
+        [Some(true), Some(false)]
+    );
+}
