@@ -24,7 +24,7 @@ A program that stores its own position has the same need, so it can ask to see t
 
 ## Left open
 
-A request that is offered again with other addressees counts as the same one, as with another `valid_for`. A batch for others that expires unread still shows as a gap, since nothing says whom it was for.
+A batch for others that expires unread still shows as a gap, since nothing says whom it was for.
 
 ## Who counts in a wait
 

@@ -157,7 +157,10 @@ fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
 
 #[test]
 fn a_merge_keeps_the_key_of_a_source_that_it_adds_anew() {
-    let first = sample().mesh();
+    // From format 6, no merge changes a source's id.
+    let mut first = sample();
+    first.draft.format = Some(Format::Five);
+    let first = first.mesh();
     let mut standby = sample().attach("spare", Role::Source, &["r1", "north-k1", "north-k2", "north-k3"]);
     standby.draft.streams[0].sources.push("spare".into());
     let (ours, theirs) = (standby.after(&first), sample().receiver("y", &["r2"]).after(&first));

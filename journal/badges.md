@@ -1,0 +1,33 @@
+# A batch names its addressees by badges
+
+## The problem
+
+Addressees travelled as node ids. Ids are counted, so each side of a fork gives the next one to another substation, as does a version that was signed and then abandoned. A merge then gives both a third.
+On real processes one substation delivered another's command, and a consumer passed over its own.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| a batch carries | why or why not |
+| --- | --- |
+| Its source's topology version | A receiver could tell nothing until it held that version, which across a fork may be never. |
+| Hashes of names | A name can pass to another substation, and a renamed one would lose its commands. |
+| Present keys | A replaced machine has a new key, and must get what it missed. |
+| Ids that come from names, for all nodes | A group of 900 would take 5 KB in every batch, and sets that fit today would not. |
+| **Ids, and the badges of the highest 32** | A badge is the first 8 bytes of a receiver's first key. Two operators cannot give it to two machines, and the topology records it only once the key changes. |
+
+A badge passes from version to version by key, and failing that by name. So a renamed substation keeps it, and so does a replaced machine.
+
+## Sets of over 32
+
+Topologies disagree about the latest ids, which are the highest, so those are listed. Of the rest a batch has the sum of the badges. A receiver that gets the same sum is sure.
+If it lacks one of those ids, as after a deletion, it goes by its id, unless a merge or a rival version has put that in doubt. If the sums differ and nothing explains it, or its id is in doubt, it gives an `ambiguous` gap.
+Batches of format 5 have no badges, and follow the same rule of doubt.
+
+What is left: a receiver misjudges a batch of format 5 from a fork that it has not yet heard of. At format 6 that also takes over 32 addressees added since the fork, and one whose id the receiver lacks.
+
+## Sources and keepers
+
+A log knows its seats by ids, on disk and in signed charters. Changing all those to badges would have changed every stored format. A stream has few such nodes, so from format 6 those added after the first version get ids from their names, at 2^31 and above.
+No merge then has to change one. A version lists the named ids that were deleted, so none is used twice.
