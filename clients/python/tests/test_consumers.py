@@ -1,13 +1,14 @@
 """Named consumers."""
 
 import dataclasses
+import json
 import subprocess
 import sys
 
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, NewConsumer, Now, Oldest, Publisher, Refused, Subscriber, Unavailable
+from rankcast import Batch, NewConsumer, Now, Oldest, Position, Publisher, Refused, Subscriber, Unavailable
 
 # It acknowledges one batch, and is killed with the next in hand.
 KILLED = """
@@ -81,3 +82,8 @@ def test_what_cannot_be_acknowledged_or_saved_raises(mesh: Mesh) -> None:
         with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as plain, pytest.raises(Refused):
             plain.ack(position)
         mesh.kill("receiver-1")
+
+
+def test_a_position_survives_json() -> None:
+    position = Position.parse("ab12+6.ffffffffffffffff/north/7")
+    assert str(Position(**json.loads(json.dumps(dataclasses.asdict(position))))) == str(position)

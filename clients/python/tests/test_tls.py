@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from conftest import Mesh
+from conftest import RANKCAST, Mesh
 from lines import long_line
 from test_client import batches
 
@@ -73,3 +73,57 @@ def test_both_ends_work_across_two_satellite_hops(mesh: Mesh) -> None:
             assert batches(subscriber, 1)[0].payload == b"command"
         with Subscriber([receiver], [Oldest("north")]) as subscriber:
             assert StateChange("north", State.LIVE) in subscriber
+
+
+def renew(mesh: Mesh, name: str) -> None:
+    """Restarts a node, which then trusts only the client's new certificate."""
+    mesh.kill(name)
+    certify(mesh / name, "client", "DNS:ems.test")
+    mesh.start(name)
+
+
+def test_a_consumer_acknowledges_and_a_client_calls_under_a_renewed_certificate(mesh: Mesh) -> None:
+    receiver = serve(mesh, "receiver-1", "subscribe")
+    with (
+        Publisher("test", [mesh / "source-1"]) as publisher,
+        Subscriber([receiver], [Oldest("north")], consumer="c") as subscriber,
+        Client(receiver) as client,
+    ):
+        for is_renewed in False, True:
+            if is_renewed:
+                renew(mesh, "receiver-1")
+            publisher.send(b"command").result()
+            subscriber.ack(batches(subscriber, 1)[0].position)
+            subscriber.flush()
+            assert client.describe().node == "receiver-1"
+
+
+def test_the_subscribe_command_takes_up_a_renewed_certificate(mesh: Mesh) -> None:
+    receiver = serve(mesh, "receiver-1", "subscribe")
+    files = [f"--ca={receiver.ca}", f"--cert={receiver.certificate}", f"--cert-key={receiver.key}"]
+    command = [RANKCAST, "subscribe", f"tls://{receiver.address}", "--from=oldest", "--count=2", *files]
+    with (
+        Publisher("test", [mesh / "source-1"]) as publisher,
+        subprocess.Popen(command, stdout=subprocess.PIPE) as subscriber,
+    ):
+        try:
+            publisher.send(b"before").result()
+            assert subscriber.stdout and subscriber.stdout.readline() == b"before\n"
+            renew(mesh, "receiver-1")
+            publisher.send(b"after").result()
+            assert subscriber.communicate(timeout=60)[0] == b"after\n"
+        finally:
+            subscriber.kill()
+
+
+def test_a_consumer_saves_and_finds_its_position_across_two_satellite_hops(mesh: Mesh) -> None:
+    receiver = serve(mesh, "receiver-2", "subscribe")
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        for payload in b"first", b"second":
+            publisher.send(payload).result()
+    with long_line(int(receiver.address.split(":")[1]), TWO_SATELLITE_HOPS) as port:
+        far = replace(receiver, address=f"127.0.0.1:{port}")
+        with Subscriber([far], [Oldest("north")], consumer="c") as subscriber:
+            subscriber.ack(batches(subscriber, 1)[0].position)
+        with Subscriber([mesh / "receiver-1", far], [Oldest("north")], consumer="c") as subscriber:
+            assert batches(subscriber, 1)[0].payload == b"second"

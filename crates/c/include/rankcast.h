@@ -21,7 +21,7 @@ typedef enum {
   RANKCAST_STATUS_REFUSED,
   // The batch was certainly not sent.
   RANKCAST_STATUS_NOT_SENT,
-  // The batch may yet be committed.
+  // The batch may yet be committed. A call that fails inside the library, as for want of a thread, ends so too.
   RANKCAST_STATUS_UNKNOWN,
   // The consumer did not act on the batch at some receiver, as when it was stale.
   RANKCAST_STATUS_LEFT_OUT,
@@ -42,6 +42,8 @@ typedef enum {
   RANKCAST_KIND_BEHIND,
   // Nothing recent has come from the source. Fail safe.
   RANKCAST_KIND_SILENT,
+  // A listed receiver has not answered, so the beginning that follows may repeat what the consumer has acknowledged.
+  RANKCAST_KIND_MAY_REPEAT,
 } RankcastKind;
 
 // Sends batches in order, each at most once.

@@ -8,7 +8,7 @@ use tokio::runtime::Runtime;
 use crate::{
     arguments::{RankcastNode, copy, endpoints, given, text},
     millis, runtime,
-    status::{RankcastStatus, attempt, c_string},
+    status::{RankcastStatus, attempt, c_string, free},
 };
 
 /// Sends batches in order, each at most once.
@@ -143,7 +143,7 @@ pub unsafe extern "C" fn rankcast_replies_of(
 /// Frees a publisher.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_publisher_close(publisher: Option<Box<RankcastPublisher>>) {
-    drop(publisher);
+    free(publisher);
 }
 
 fn wait(who: Option<&str>, timeout_ms: u32) -> Wait {

@@ -3,6 +3,8 @@
 use std::{
     cell::RefCell,
     ffi::{CString, c_char},
+    panic::{AssertUnwindSafe, catch_unwind},
+    thread,
 };
 
 use rankcast_client::{Error, Unconfirmed};
@@ -19,7 +21,7 @@ pub enum RankcastStatus {
     Refused,
     /// The batch was certainly not sent.
     NotSent,
-    /// The batch may yet be committed.
+    /// The batch may yet be committed. A call that fails inside the library, as for want of a thread, ends so too.
     Unknown,
     /// The consumer did not act on the batch at some receiver, as when it was stale.
     LeftOut,
@@ -38,10 +40,43 @@ pub extern "C" fn rankcast_error() -> *const c_char {
 }
 
 pub fn attempt(call: impl FnOnce() -> Result<(), Failure>) -> RankcastStatus {
-    let Err(Failure(status, why)) = call() else { return RankcastStatus::Ok };
+    let Err(Failure(status, why)) = shield(call) else { return RankcastStatus::Ok };
     // A handler of `atexit` runs after the thread's own values have gone.
     _ = LAST.try_with(|last| last.replace(c_string(&why)));
     status
+}
+
+/// Makes a call in such a way that it cannot end the program.
+fn shield(call: impl FnOnce() -> Result<(), Failure>) -> Result<(), Failure> {
+    struct Lent<F>(F);
+    // SAFETY: the caller waits while the other thread runs, and nothing that a call uses is tied to a thread.
+    unsafe impl<F> Send for Lent<F> {}
+    impl<F> Lent<F> {
+        fn take(self) -> F {
+            self.0
+        }
+    }
+    // Tokio needs a thread's own values, which have gone before `atexit` handlers and static destructors run.
+    let ended = if tokio::runtime::Handle::try_current().is_err_and(|it| it.is_thread_local_destroyed()) {
+        let call = Lent(call);
+        thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, || call.take()()).map(|it| it.join())
+        })
+        .map_err(|cause| Error::Unavailable(cause.to_string()))?
+    } else {
+        catch_unwind(AssertUnwindSafe(call))
+    };
+    ended.unwrap_or_else(|_| {
+        Err(Failure(RankcastStatus::Unknown, "the library failed, as standard error says".into()))
+    })
+}
+
+/// Frees a handle.
+pub fn free<T>(handle: Option<Box<T>>) {
+    _ = shield(|| {
+        drop(handle);
+        Ok(())
+    });
 }
 
 pub fn c_string(text: &str) -> CString {

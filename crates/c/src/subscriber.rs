@@ -9,7 +9,7 @@ use tokio::{runtime::Runtime, time::timeout};
 use crate::{
     arguments::{RankcastNode, copy, endpoints, given, text},
     millis, runtime,
-    status::{Failure, RankcastStatus, attempt, c_string, refused},
+    status::{Failure, RankcastStatus, attempt, c_string, free, refused},
 };
 
 /// Reads one stream in order, with no repeat and no silent skip.
@@ -37,6 +37,8 @@ pub enum RankcastKind {
     Behind,
     /// Nothing recent has come from the source. Fail safe.
     Silent,
+    /// A listed receiver has not answered, so the beginning that follows may repeat what the consumer has acknowledged.
+    MayRepeat,
 }
 
 /// An event. What it points to lasts until the subscriber's next event, or its end.
@@ -115,6 +117,7 @@ pub unsafe extern "C" fn rankcast_next(
         (*stream, *lent) = (next.stream, (Bytes::new(), CString::default(), c_string(&position)));
         let (kind, seqs) = match next.kind {
             Kind::Begin(position) => (RankcastKind::Begin, position.next..position.next),
+            Kind::MayRepeat => (RankcastKind::MayRepeat, 0..0),
             Kind::NewConsumer => (RankcastKind::NewConsumer, 0..0),
             Kind::Batch(batch) => {
                 (age_us, stale) = (batch.age.map_or(age_us, |age| age.as_micros() as u64), batch.stale);
@@ -195,5 +198,5 @@ pub extern "C" fn rankcast_flush(subscriber: Option<&RankcastSubscriber>) -> Ran
 /// Frees a subscriber.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_subscriber_close(subscriber: Option<Box<RankcastSubscriber>>) {
-    drop(subscriber);
+    free(subscriber);
 }

@@ -2,7 +2,10 @@
 
 #include <assert.h>
 #include <rankcast.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #define ENDS(call, status) assert((call) == RANKCAST_STATUS_##status)
 
@@ -13,12 +16,38 @@ static RankcastEvent next(RankcastSubscriber *subscriber, RankcastKind kind) {
     return event;
 }
 
+// A node that reads no more makes each write to it fail, which must raise no SIGPIPE.
+static void outlive_a_broken_connection(void) {
+    struct sockaddr_un address = {AF_UNIX, "deaf.sock"};
+    RankcastNode deaf = {.address = address.sun_path};
+    RankcastSubscriber *subscriber;
+    RankcastEvent event;
+    int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+    assert(!bind(listener, (struct sockaddr *)&address, sizeof address) && !listen(listener, 64));
+    ENDS(rankcast_subscriber_open(&deaf, 1, "north", "oldest", NULL, &subscriber), OK);
+    RankcastStatus first = rankcast_next(subscriber, 500, &event);
+    assert(!shutdown(accept(listener, NULL, NULL), SHUT_RD));
+    if (first == RANKCAST_STATUS_TIMEOUT) next(subscriber, RANKCAST_KIND_SILENT);
+    rankcast_subscriber_close(subscriber);
+}
+
+static RankcastPublisher *publisher;
+static RankcastSubscriber *named;
+
+// By now the thread's own values have gone.
+static void finish_at_exit(void) {
+    ENDS(rankcast_publish(publisher, "last", 4, NULL, 0, NULL), OK);
+    ENDS(rankcast_ack(named), OK);
+    ENDS(rankcast_flush(named), OK);
+    rankcast_subscriber_close(named);
+    rankcast_publisher_close(publisher);
+}
+
 int main(void) {
     static char large[49153] = {1, 0, 2};
     RankcastNode sources[] = {{.address = "standby-1"}, {.address = "source-1"}};
     RankcastNode receiver = {.address = "receiver-1"}, remote = {.address = "tls://127.0.0.1:1"};
-    RankcastPublisher *publisher;
-    RankcastSubscriber *named, *plain;
+    RankcastSubscriber *plain;
     uint64_t seq;
 
     ENDS(rankcast_publisher_open(&remote, 1, NULL, 0, &publisher), REFUSED);
@@ -44,7 +73,7 @@ int main(void) {
     while (rankcast_next(plain, 100, &event) != RANKCAST_STATUS_TIMEOUT) assert(event.kind != RANKCAST_KIND_BATCH);
 
     rankcast_subscriber_close(plain);
-    rankcast_subscriber_close(named);
-    rankcast_publisher_close(publisher);
     rankcast_publisher_close(NULL);
+    outlive_a_broken_connection();
+    atexit(finish_at_exit);
 }

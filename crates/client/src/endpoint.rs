@@ -7,8 +7,12 @@ use std::{
 };
 
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
-use tokio::net::UnixStream;
-use tonic::transport::{self, Channel};
+use tokio::{
+    net::{TcpStream, UnixStream},
+    time::timeout,
+};
+use tokio_rustls::{client::TlsStream, rustls::pki_types::ServerName};
+use tonic::transport::{self, Channel, Uri};
 use tower::ServiceExt;
 
 use crate::{
@@ -44,32 +48,25 @@ impl Endpoint {
 
     /// The connection fails once nothing has come for `to_notice`.
     pub(crate) async fn connect(&self, to_notice: Duration) -> Result<Channel, Error> {
-        let unusable = |error: transport::Error| {
-            Error::Refused(format!(
-                "cannot use {self}: {}; check the address and the PEM files",
-                root_cause(&error)
-            ))
+        let unusable = |cause: &dyn fmt::Display| {
+            Error::Refused(format!("cannot use {self}: {cause}; check the address and the PEM files"))
         };
         let connected = match self {
             Self::Local(path) => {
                 let path = path.clone();
                 let connector = tower::service_fn(move |_| connect_socket(path.clone(), to_notice));
-                tuned(transport::Endpoint::from_static("http://localhost"), to_notice)
-                    .connect_with_connector(connector)
-                    .await
+                tuned(to_notice).connect_with_connector(connector).await
             }
             Self::Remote(address, tls) => {
-                let tls = tls.config()?;
-                let endpoint =
-                    transport::Endpoint::from_shared(format!("https://{address}")).map_err(unusable)?;
-                let mut tcp = HttpConnector::new();
-                tcp.enforce_http(false);
-                tcp.set_nodelay(true);
-                tcp.set_connect_timeout(Some(to_notice));
-                let connector = tcp
-                    .map_response(move |stream| TokioIo::new(Watched::new(stream.into_inner(), to_notice)));
-                let endpoint =
-                    tuned(endpoint, to_notice).tls_config(tls.timeout(CONNECT_TIMEOUT)).map_err(unusable)?;
+                tls.defect().map_or(Ok(()), |cause| Err(unusable(&cause)))?;
+                let origin: Uri = format!("https://{address}").parse().map_err(|cause| unusable(&cause))?;
+                let host = origin.host().unwrap_or_default().trim_matches(['[', ']']);
+                let name = ServerName::try_from(host.to_owned()).map_err(|cause| unusable(&cause))?;
+                let (endpoint, tls) = (tuned(to_notice).origin(origin.clone()), tls.clone());
+                // A channel connects again by itself, and tonic's own TLS would keep the first credentials for that.
+                let connector = tower::service_fn(move |_| {
+                    connect_tls(origin.clone(), name.clone(), tls.clone(), to_notice)
+                });
                 endpoint.connect_with_connector(connector).await
             }
         };
@@ -96,8 +93,8 @@ impl fmt::Display for Endpoint {
     }
 }
 
-fn tuned(endpoint: transport::Endpoint, to_notice: Duration) -> transport::Endpoint {
-    endpoint
+fn tuned(to_notice: Duration) -> transport::Endpoint {
+    transport::Endpoint::from_static("http://localhost")
         .initial_stream_window_size(CALL_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES)
@@ -112,6 +109,20 @@ async fn connect_socket(path: PathBuf, to_notice: Duration) -> io::Result<TokioI
     // The usual buffer holds four batches, and on a busy machine each refill waits for two threads to be run.
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, CALL_WINDOW as usize)?;
     Ok(TokioIo::new(Watched::new(stream, to_notice)))
+}
+
+async fn connect_tls(
+    origin: Uri,
+    name: ServerName<'static>,
+    tls: Tls,
+    to_notice: Duration,
+) -> io::Result<TokioIo<TlsStream<Watched<TcpStream>>>> {
+    let (tls, mut tcp) = (tls.connector()?, HttpConnector::new());
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(to_notice));
+    let stream = Watched::new(tcp.oneshot(origin).await.map_err(io::Error::other)?.into_inner(), to_notice);
+    Ok(TokioIo::new(timeout(CONNECT_TIMEOUT, tls.connect(name, stream)).await??))
 }
 
 /// Takes endpoints in turn, and pauses after each round in which none served.

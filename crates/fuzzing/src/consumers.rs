@@ -16,6 +16,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         name: name.into(),
         owner: "user:0".into(),
         positions: [("s", 1), ("t", 2), ("Öst", u64::MAX)].map(position).into(),
+        holder: Default::default(),
+        holder_age: None,
         connected: false,
     };
     let file = serde_json::json!({ "consumers": (["a", "b"].map(consumer)) });

@@ -1,11 +1,8 @@
 //! The flags by which commands reach running nodes.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rankcast_client::{Client, Endpoint, Tls};
 
 /// One node to talk to.
@@ -56,8 +53,7 @@ impl TlsArgs {
         let (Some(ca), Some(cert), Some(key)) = (&self.ca, &self.cert, &self.cert_key) else {
             bail!("{node} needs mutual TLS: give --ca, --cert and --cert-key");
         };
-        let read = |path: &PathBuf| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-        Ok(Endpoint::Remote(address.into(), Tls::from_pem(&read(ca)?, &read(cert)?, &read(key)?)))
+        Ok(Endpoint::Remote(address.into(), Tls::from_files(ca, cert, key)?))
     }
 
     pub async fn connect(&self, node: &str) -> Result<Client> {

@@ -149,8 +149,8 @@ impl Rankcast for Calls {
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<proto::Consumer> {
-        let owner = caller(&request)?.clone();
-        consumers::acknowledge(&self.node, &owner, request.into_inner()).await.map(Response::new)
+        let (owner, connection) = (caller(&request)?.clone(), Connection::of(&request)?);
+        consumers::acknowledge(&self.node, &owner, connection, request.into_inner()).await.map(Response::new)
     }
 
     async fn send_reply(&self, request: Request<proto::SendReplyRequest>) -> Reply<proto::ReplyTaken> {

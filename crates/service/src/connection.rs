@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     pin::Pin,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     task::{Context, Poll},
@@ -38,6 +38,8 @@ pub struct Connection {
     accepted: Turn,
     all: Connections,
     hung_up: Arc<AtomicBool>,
+    /// It lasts as long as the socket.
+    pub presence: Weak<()>,
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -47,8 +49,10 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Connections {
     pub fn accept<S>(&self, stream: S, peer: Peer) -> Accepted<S> {
         let accepted = lock(&self.0).next_turn();
-        let connection = Connection { peer, accepted, all: self.clone(), hung_up: Arc::default() };
-        Accepted { stream, connection, _open: None }
+        let (all, present) = (self.clone(), Arc::new(()));
+        let connection =
+            Connection { peer, accepted, all, hung_up: Arc::default(), presence: Arc::downgrade(&present) };
+        Accepted { stream, connection, present, _open: None }
     }
 
     /// Until when a question about this publisher must wait, so that no new connection is barred for want of memory.
@@ -108,6 +112,7 @@ impl Connection {
 pub struct Accepted<S> {
     stream: S,
     connection: Connection,
+    present: Arc<()>,
     _open: Option<oneshot::Sender<()>>,
 }
 
@@ -119,7 +124,12 @@ impl<S> Accepted<S> {
     ) -> io::Result<(Accepted<T>, oneshot::Receiver<()>)> {
         let (open, closed) = oneshot::channel();
         Ok((
-            Accepted { stream: from_std(self.stream)?, connection: self.connection, _open: Some(open) },
+            Accepted {
+                stream: from_std(self.stream)?,
+                connection: self.connection,
+                present: self.present,
+                _open: Some(open),
+            },
             closed,
         ))
     }

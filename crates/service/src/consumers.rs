@@ -3,16 +3,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::poll_fn,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::Context,
+    time::Duration,
 };
 
+use futures_util::{Stream, TryStreamExt};
 use rankcast_client::proto::{self, event, start};
 use rankcast_embed::{Delivery, Event, Feed, Start};
 use rankcast_files::Piece;
 use rankcast_node::{
     Handle,
-    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent, SentEvent},
+    consumers::{Consumer, Consumers, Hold, Holder, Position, Rank, Refusal, Sent, SentEvent},
 };
 use rankcast_topology::Role;
 use rankcast_wire::{
@@ -24,6 +26,7 @@ use tonic::{Code, Status};
 
 use crate::{
     access::Identity,
+    connection::Connection,
     lanes::{ask, failure},
     readings, subscribe,
 };
@@ -158,12 +161,48 @@ impl Consuming {
     }
 }
 
+/// The streams that a request starts at `now`.
+pub fn from_now(first: &proto::SubscribeRequest) -> BTreeSet<String> {
+    let now = |start: &proto::Start| match &start.kind {
+        Some(start::Kind::Now(stream)) => Some(stream.clone()),
+        _ => None,
+    };
+    first.starts.iter().filter_map(now).collect()
+}
+
+/// Holds a new consumer's beginning in one of these streams back until it is on the disk. If it were lost, the next start
+/// from `now` would skip all that came between.
+pub fn once_saved(
+    consumers: Consumers,
+    from_now: BTreeSet<String>,
+    replies: impl Stream<Item = Result<proto::SubscribeReply, Status>>,
+) -> impl Stream<Item = Result<proto::SubscribeReply, Status>> {
+    replies.and_then(move |reply| {
+        let is_new = |it: &proto::Event| {
+            matches!(it.kind, Some(event::Kind::NewConsumer(_))) && from_now.contains(&it.stream)
+        };
+        let unsaved = reply.events.iter().any(is_new).then(|| consumers.clone());
+        async move {
+            if let Some(consumers) = unsaved {
+                let failed =
+                    |cause| Status::unavailable(format!("a new consumer cannot begin at `now`, as {cause}"));
+                consumers.sync().await.map_err(failed)?;
+            }
+            Ok(reply)
+        }
+    })
+}
+
 pub async fn acknowledge(
     node: &Handle,
     owner: &Identity,
+    connection: Connection,
     request: proto::AcknowledgeRequest,
 ) -> Result<proto::Consumer, Status> {
-    let (consumers, holder) = (consumers(node)?, read_holder(request.holder, owner)?);
+    let (consumers, mut holder) = (consumers(node)?, read_holder(request.holder, owner)?);
+    if holder.rank.instance != 0 {
+        holder.presence = connection.presence;
+    }
     let moves = readings::with_positions(node, read_positions(node, request.positions)?, request.readings);
     let consumer = consumers.acknowledge(&holder, moves).map_err(status)?;
     if request.sync {
@@ -239,10 +278,17 @@ fn consumers(node: &Handle) -> Result<Consumers, Status> {
 }
 
 fn read_holder(holder: Option<proto::Holder>, owner: &Identity) -> Result<Holder, Status> {
-    let proto::Holder { name, started_us, returning } = holder
+    let proto::Holder { name, started_us, returning, instance, age_us } = holder
         .filter(|holder| holder.started_us > 0)
         .ok_or_else(|| Status::invalid_argument("give a holder, with a name and `started_us`"))?;
-    Ok(Holder { name, owner: owner.to_string(), started_us, returning })
+    Ok(Holder {
+        name,
+        owner: owner.to_string(),
+        rank: Rank { started_us, instance },
+        insists: !returning && instance == 0,
+        age: age_us.map(Duration::from_micros),
+        presence: Weak::new(),
+    })
 }
 
 fn read_positions(node: &Handle, acknowledged: Vec<proto::Position>) -> Result<Vec<Position>, Status> {
@@ -270,10 +316,14 @@ fn write_position(position: &Position) -> proto::Position {
     }
 }
 
-fn write_consumer(Consumer { name, owner, positions, connected, .. }: Consumer) -> proto::Consumer {
+fn write_consumer(
+    Consumer { name, owner, positions, connected, holder, holder_age, .. }: Consumer,
+) -> proto::Consumer {
     let [acknowledged, begun] = [true, false]
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
-    proto::Consumer { name, owner, connected, acknowledged, begun }
+    let (Rank { started_us, instance }, age_us) = (holder, holder_age.map(|age| age.as_micros() as u64));
+    let holder = Some(proto::Holder { name: name.clone(), started_us, returning: true, instance, age_us });
+    proto::Consumer { name, owner, connected, acknowledged, begun, holder }
 }
 
 fn status(refusal: Refusal) -> Status {

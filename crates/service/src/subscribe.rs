@@ -27,7 +27,7 @@ use crate::{
     access::Identity,
     bundle::BUNDLE_BYTES,
     calls::Requests,
-    consumers::Consuming,
+    consumers::{self, Consuming},
     readings,
     ties::{ClientTies, TiedCalls},
 };
@@ -46,6 +46,7 @@ pub async fn open(
     if owner.is_none() && first.holder.is_some() {
         return Err(Status::invalid_argument("Subscribe keeps no positions: call Consume"));
     }
+    let from_now = consumers::from_now(&first);
     let consuming = owner.map(|owner| Consuming::open(node, owner, &mut first)).transpose()?;
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
     let options = FeedOptions {
@@ -74,7 +75,8 @@ pub async fn open(
         forked: None,
         owed,
     };
-    Ok(stream::poll_fn(move |context| call.poll_reply(context).map(Some)).boxed())
+    let replies = stream::poll_fn(move |context| call.poll_reply(context).map(Some));
+    Ok(consumers::once_saved(node.consumers(), from_now, replies).boxed())
 }
 
 struct Call {

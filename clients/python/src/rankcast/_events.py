@@ -18,6 +18,11 @@ class Position:
     last: tuple[int, int] | None = field(default=None, compare=False)
     """The number and history of the batch before it. Resuming fails if that number has been used again."""
 
+    def __post_init__(self) -> None:
+        # JSON gives a tuple back as a list.
+        if self.last is not None:
+            object.__setattr__(self, "last", tuple(self.last))
+
     def __str__(self) -> str:
         return _native.format_position(self)
 
@@ -63,6 +68,14 @@ class _Marked:
     """Holds what ties a batch to its consumer. It is no field, so `asdict` and `pickle` leave it out."""
 
     __slots__ = ("_mark",)
+
+
+@dataclass(frozen=True, slots=True)
+class MayRepeat:
+    """A listed receiver has not answered, and may hold a further position than the `Begin` that follows. So
+    batches that the consumer has acknowledged may come again."""
+
+    stream: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -162,4 +175,4 @@ class StateChange:
     state: State
 
 
-Event: TypeAlias = Begin | NewConsumer | Batch | Passed | Gap | StateChange
+Event: TypeAlias = Begin | NewConsumer | MayRepeat | Batch | Passed | Gap | StateChange

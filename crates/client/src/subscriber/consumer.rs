@@ -2,35 +2,33 @@
 
 use std::{
     collections::VecDeque,
-    sync::{
-        Arc, Once, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::{Duration, SystemTime},
+    sync::{Arc, Once},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use tokio::{
-    sync::{OnceCell, watch},
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tonic::{Code, Status};
 
-use super::ledger::Ledger;
+use super::{
+    ledger::Ledger,
+    run::{RETRY, Run},
+};
 use crate::{
-    Client, Endpoint, Error, Event, Kind, Position,
+    Endpoint, Error, Event, Kind, Position,
     proto::{self, start},
 };
 
 /// Acknowledgements within this time go together, so that a quick reader makes few calls.
 const GATHER: Duration = Duration::from_millis(1);
-/// How soon a receiver that failed is tried again, and how often an idle one is told again, in case it has lost its disk.
-const RETRY: Duration = Duration::from_millis(250);
+/// How often an idle receiver is told again, in case it has lost its disk.
 const REPEAT: Duration = Duration::from_secs(5);
-/// How long a start or a flush waits for the other receivers, once one has answered.
+/// How long a flush waits for the other receivers, once one has answered.
 const TO_FOLLOW: Duration = Duration::from_secs(1);
-/// How long it waits for any: less than a service manager's patience with a stop.
+/// How long a flush waits for a disk: less than a service manager's patience with a stop.
 const TO_ANSWER: Duration = Duration::from_secs(4);
 /// How long a reply waits for its receiver: as long as a publisher does by default.
 const TO_REPLY: Duration = Duration::from_secs(10);
@@ -45,20 +43,10 @@ pub const MAX_REPLY_BYTES: usize = 4096;
 /// Acknowledges for a [`Subscriber`](crate::Subscriber), from any task or thread. Clones share their state.
 #[derive(Clone)]
 pub struct Consumer {
-    run: Arc<Run>,
+    pub(super) run: Arc<Run>,
     streams: watch::Sender<Vec<Stream>>,
-}
-
-/// What the tasks that send acknowledgements share. They end when the last [`Consumer`] does.
-struct Run {
-    name: String,
-    started_us: u64,
-    receivers: Vec<(Endpoint, OnceCell<Client>)>,
-    tasks: Once,
-    /// Whether a receiver has given it the name.
-    has_held: AtomicBool,
-    replaced: OnceLock<String>,
-    ledger: Ledger,
+    /// Starts the tasks that send acknowledgements. They end when the last clone does.
+    tasks: Arc<Once>,
 }
 
 struct Stream {
@@ -74,17 +62,8 @@ struct Stream {
 
 impl Consumer {
     pub(super) fn new(name: String, receivers: &[Endpoint]) -> Self {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let run = Run {
-            name,
-            started_us: (since_1970.as_micros() as u64).max(1),
-            receivers: receivers.iter().map(|receiver| (receiver.clone(), OnceCell::new())).collect(),
-            tasks: Once::new(),
-            has_held: false.into(),
-            replaced: OnceLock::new(),
-            ledger: Ledger::default(),
-        };
-        Self { run: run.into(), streams: watch::Sender::default() }
+        let run = Run::new(name, receivers).into();
+        Self { run, streams: watch::Sender::default(), tasks: Arc::new(Once::new()) }
     }
 
     /// Acknowledges all that came before a position which [`positions`](crate::Subscriber::positions) gave. It waits for
@@ -138,19 +117,15 @@ impl Consumer {
         let receiver = origin.ok_or_else(|| {
             Error::Refused(format!("the subscriber has not returned batch {seq} of stream {stream}"))
         })?;
-        let request =
-            proto::SendReplyRequest { holder: Some(self.run.holder()), stream: stream.into(), seq, payload };
+        let request = proto::SendReplyRequest { holder: None, stream: stream.into(), seq, payload };
         let (due, mut cause) =
             (Instant::now() + TO_REPLY, "the receiver has not taken the reply in time".to_owned());
         while Instant::now() < due {
             let send = async {
-                self.run
-                    .client(receiver)
-                    .await?
-                    .0
-                    .send_reply(request.clone())
-                    .await
-                    .map_err(|it| self.run.failed(it))
+                let (mut client, holder) = (self.run.client(receiver).await?.0, self.run.holder());
+                let rank = holder.started_us;
+                let request = proto::SendReplyRequest { holder: Some(holder), ..request.clone() };
+                client.send_reply(request).await.map_err(|status| self.run.failed(rank, status))
             };
             match timeout_at(due, send).await {
                 Ok(Err(Error::Unavailable(latest))) => cause = latest,
@@ -169,10 +144,24 @@ impl Consumer {
         if positions.is_empty() {
             return Ok(());
         }
-        let answers = self.run.tell_all(positions, true).await;
-        self.check_held()?;
-        let none = Err(Error::Unavailable("no receiver has saved the position in time".into()));
-        answers.into_iter().map(|answer| answer.map(drop)).reduce(Result::or).unwrap_or(none)
+        let late = || Err(Error::Unavailable("no receiver has saved the position in time".into()));
+        let mut calls = JoinSet::new();
+        for receiver in self.run.receivers() {
+            let (run, positions) = (self.run.clone(), positions.clone());
+            calls.spawn(async move {
+                // On a long line, connecting alone takes longer than a disk may.
+                run.client(receiver).await?;
+                timeout(TO_ANSWER, run.tell(receiver, positions, true)).await.unwrap_or_else(|_| late())
+            });
+        }
+        let mut saved = late();
+        while saved.is_err()
+            && let Some(Ok(answer)) = calls.join_next().await
+        {
+            saved = answer;
+        }
+        _ = timeout(TO_FOLLOW, async { while calls.join_next().await.is_some() {} }).await;
+        self.check_held().and(saved)
     }
 
     /// Whether the application has had all before this position.
@@ -182,7 +171,7 @@ impl Consumer {
 
     /// Fails once the name has a newer holder.
     pub(super) fn check_held(&self) -> Result<(), Error> {
-        self.run.replaced.get().map_or(Ok(()), |reason| Err(Error::Refused(reason.clone())))
+        self.run.check_held()
     }
 
     /// Notes where a stream has begun.
@@ -212,17 +201,22 @@ impl Consumer {
                 stream.returned.replace(next).is_none()
             })
         });
-        self.run.tasks.call_once(|| {
-            for receiver in 0..self.run.receivers.len() {
-                tokio::spawn(self.run.clone().keep_told(receiver, self.streams.subscribe()));
+        self.tasks.call_once(|| {
+            for receiver in self.run.receivers() {
+                tokio::spawn(keep_told(self.run.clone(), receiver, self.streams.subscribe()));
             }
         });
     }
 
-    /// Makes a subscription's first request into this consumer's.
-    pub(super) async fn introduce(&self, first: &mut proto::SubscribeRequest) {
+    /// Makes the first request of a subscription at a receiver into this consumer's. Returns whether a stream begins
+    /// though a receiver that may hold a further position has not answered.
+    pub(super) async fn introduce(
+        &self,
+        receiver: usize,
+        first: &mut proto::SubscribeRequest,
+    ) -> Result<bool, Error> {
         let begun: Vec<_> = self.streams.borrow().iter().map(|stream| stream.position.clone()).collect();
-        let mut answers = None;
+        let mut answers = Vec::new();
         for kind in first.starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
             let (start::Kind::At(Position { stream, .. })
             | start::Kind::Oldest(stream)
@@ -230,38 +224,33 @@ impl Consumer {
             let stream = stream.clone();
             if let Some(position) = begun.iter().find(|position| position.stream == stream) {
                 first.acknowledged.push(position.clone());
-            } else if self.run.receivers.len() > 1 {
-                // The receiver that is called may have been away, or have lost its disk.
-                let answers = match &answers {
-                    Some(answers) => answers,
-                    None => answers.insert(self.run.tell_all(Vec::new(), false).await),
-                };
-                let kept = answers.iter().flatten().flat_map(|consumer| &consumer.acknowledged);
-                let same = kept.filter(|position| position.stream.to_lowercase() == stream.to_lowercase());
-                let heard = answers.iter().filter(|answer| !matches!(answer, Err(Error::Unavailable(_))));
-                if let Some(furthest) = same.max_by_key(|position| position.next) {
-                    let position = Position { stream, ..furthest.clone() };
-                    first.acknowledged.push(position.clone());
-                    *kind = start::Kind::At(position);
-                } else if matches!(kind, start::Kind::Now(_)) && heard.count() < self.run.receivers.len() {
+                continue;
+            }
+            // The receiver that is called may have been away, or have lost its disk.
+            if answers.is_empty() {
+                answers = self.run.claim_all().await;
+            }
+            // Its position would otherwise be passed over, should it answer after all.
+            let called = answers[receiver].as_ref().map_err(Error::clone)?;
+            let is_same = |position: &&Position| position.stream.to_lowercase() == stream.to_lowercase();
+            let kept = answers.iter().flatten().flat_map(|it| &it.acknowledged).filter(is_same);
+            let beginnings = answers.iter().flatten().flat_map(|it| &it.begun).filter(is_same);
+            if let Some(furthest) = kept.max_by_key(|position| position.next) {
+                let position = Position { stream, ..furthest.clone() };
+                first.acknowledged.push(position.clone());
+                *kind = start::Kind::At(position);
+            } else if matches!(kind, start::Kind::Now(_)) && !called.begun.iter().any(|it| is_same(&it)) {
+                if let Some(earliest) = beginnings.min_by_key(|position| position.next) {
+                    *kind = start::Kind::At(Position { stream, ..earliest.clone() });
+                } else if answers.iter().any(|answer| matches!(answer, Err(Error::Unavailable(_)))) {
                     // One that has not answered may hold a position, which `now` would pass.
                     *kind = start::Kind::Oldest(stream);
                 }
             }
         }
+        self.run.claim(receiver).await?;
         first.holder = Some(self.run.holder());
-    }
-
-    /// Takes note of how a call ended.
-    pub(super) fn failed(&self, status: Status) -> Error {
-        self.run.failed(status)
-    }
-
-    /// Takes note of how a call began.
-    pub(super) fn opened<T>(&self, call: Result<T, Status>) -> Result<T, Error> {
-        let call = call.map_err(|status| self.run.failed(status))?;
-        self.run.has_held.store(true, SeqCst);
-        Ok(call)
+        Ok(answers.iter().any(Result::is_err))
     }
 }
 
@@ -289,78 +278,15 @@ impl Stream {
     }
 }
 
-impl Run {
-    fn holder(&self) -> proto::Holder {
-        proto::Holder {
-            name: self.name.clone(),
-            started_us: self.started_us,
-            returning: self.has_held.load(SeqCst),
-        }
-    }
-
-    fn failed(&self, status: Status) -> Error {
-        match status.code() {
-            Code::Aborted => Error::Refused(self.replaced.get_or_init(|| status.message().into()).clone()),
-            Code::Unimplemented => Error::Refused("this receiver keeps no consumers; upgrade it".into()),
-            _ => status.into(),
-        }
-    }
-
-    /// It connects again by itself.
-    async fn client(&self, receiver: usize) -> Result<Client, Error> {
-        let (endpoint, client) = &self.receivers[receiver];
-        client.get_or_try_init(|| Client::connect(endpoint)).await.cloned()
-    }
-
-    async fn tell(
-        &self,
-        receiver: usize,
-        positions: Vec<Position>,
-        sync: bool,
-    ) -> Result<proto::Consumer, Error> {
-        let mut client = self.client(receiver).await?.0;
-        let readings = self.ledger.readings(receiver, &positions);
-        let request = proto::AcknowledgeRequest {
-            holder: Some(self.holder()),
-            positions: positions.clone(),
-            sync,
-            readings,
-        };
-        let consumer = client.acknowledge(request).await.map_err(|status| self.failed(status))?;
-        self.ledger.told(receiver, &positions);
-        Ok(consumer.into_inner())
-    }
-
-    /// The answers that come in time.
-    async fn tell_all(
-        self: &Arc<Self>,
-        positions: Vec<Position>,
-        sync: bool,
-    ) -> Vec<Result<proto::Consumer, Error>> {
-        let (mut calls, mut answers, mut due) = (JoinSet::new(), Vec::new(), Instant::now() + TO_ANSWER);
-        for receiver in 0..self.receivers.len() {
-            let (run, positions) = (self.clone(), positions.clone());
-            calls.spawn(async move { run.tell(receiver, positions, sync).await });
-        }
-        while let Ok(Some(Ok(answer))) = timeout_at(due, calls.join_next()).await {
-            if answer.is_ok() {
-                due = due.min(Instant::now() + TO_FOLLOW);
-            }
-            answers.push(answer);
-        }
-        answers
-    }
-
-    /// Sends one receiver each acknowledgement, or the latest of those that came while it was busy.
-    async fn keep_told(self: Arc<Self>, receiver: usize, mut streams: watch::Receiver<Vec<Stream>>) {
-        while self.replaced.get().is_none() {
-            let positions = acknowledged(&streams.borrow_and_update());
-            let is_told = self.tell(receiver, positions, false).await.is_ok();
-            let [pause, patience] = if is_told { [GATHER, REPEAT] } else { [RETRY, Duration::ZERO] };
-            sleep(pause).await;
-            if let Ok(Err(_)) = timeout(patience, streams.changed()).await {
-                break;
-            }
+/// Sends one receiver each acknowledgement, or the latest of those that came while it was busy.
+async fn keep_told(run: Arc<Run>, receiver: usize, mut streams: watch::Receiver<Vec<Stream>>) {
+    while run.check_held().is_ok() {
+        let positions = acknowledged(&streams.borrow_and_update());
+        let is_told = run.tell(receiver, positions, false).await.is_ok();
+        let [pause, patience] = if is_told { [GATHER, REPEAT] } else { [RETRY, Duration::ZERO] };
+        sleep(pause).await;
+        if let Ok(Err(_)) = timeout(patience, streams.changed()).await {
+            break;
         }
     }
 }

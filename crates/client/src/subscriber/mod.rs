@@ -7,6 +7,7 @@ mod detour;
 mod intake;
 mod ledger;
 mod reading;
+mod run;
 mod standings;
 
 use std::{future::poll_fn, task::Poll, time::Duration};

@@ -169,9 +169,10 @@ impl Reading {
             ..Default::default()
         };
         let (receiver, consumer) = (self.receivers.current()?.clone(), self.consumer.clone());
+        let place = self.receivers.place();
         self.call = Call::Opening(Box::pin(async move {
             tokio::time::sleep_until(time).await;
-            Intake::open(&receiver, first, consumer.as_ref()).await
+            Intake::open(&receiver, first, consumer.as_ref().map(|consumer| (consumer, place))).await
         }));
         Ok(())
     }
@@ -215,6 +216,12 @@ impl Reading {
         if let (Some(consumer), Kind::Begin(position), false) = (&self.consumer, &event.kind, cursor.begun) {
             cursor.start = Start::At(position.clone());
             consumer.begin(position.clone());
+            if matches!(&self.call, Call::Open(intake) if intake.may_repeat) {
+                self.notices.push_back(Event { stream: event.stream.clone(), kind: Kind::MayRepeat });
+                cursor.advance(&mut event.kind, history)?;
+                self.notices.push_back(event);
+                return Ok(None);
+            }
         }
         Ok(cursor.advance(&mut event.kind, history)?.then_some(event))
     }

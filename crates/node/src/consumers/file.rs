@@ -58,6 +58,8 @@ mod tests {
             owner: "user:1".into(),
             positions,
             taken: [].into(),
+            holder: Default::default(),
+            holder_age: None,
             connected: false,
         }];
         let bytes = encode(consumers.clone()).into_bytes();

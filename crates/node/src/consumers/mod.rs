@@ -28,7 +28,7 @@ pub(crate) use self::saver::{Store, load};
 pub use self::{
     file::decode as decode_file,
     handed::{Sent, SentEvent},
-    table::{Consumer, Holder, Position, Refusal, key},
+    table::{Consumer, Holder, Position, Rank, Refusal, key},
 };
 use crate::{
     mailbox::{Class, Mail},
@@ -135,7 +135,7 @@ impl Consumers {
         self.0.consumers.read(table::Table::list)
     }
 
-    /// Forgets a consumer that no subscription holds.
+    /// Forgets a consumer that no program holds.
     pub fn delete(&self, name: &str) -> Result<(), Refusal> {
         let consumer = self.get(name)?;
         saver::change(&self.0, |table| table.delete(name))?;

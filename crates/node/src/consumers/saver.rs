@@ -2,12 +2,14 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read},
+    io::{self, ErrorKind, Read, Write},
+    path::Path,
     sync::{Arc, Condvar, Mutex, OnceLock},
     thread,
     time::Duration,
 };
 
+use rankcast_topology::Role;
 use tokio::sync::watch;
 
 use super::{answers::Answers, file, table::Table};
@@ -21,6 +23,9 @@ use crate::{
 const REST: Duration = Duration::from_millis(200);
 /// How long a node that stops waits for the last save. Its clients bring what that would have held.
 const TO_CLOSE: Duration = Duration::from_secs(2);
+/// A file that holds room for a save on a full disk: enough for a few hundred positions.
+const RESERVE: &str = ".consumers.reserve";
+const RESERVE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Store {
@@ -84,6 +89,9 @@ pub(crate) fn load(shared: &Shared) {
         .consumers
         .answers
         .get_or_init(|| Answers::load(&shared.folder, (mesh.deployment, shared.node), streams));
+    if mesh.nodes[&shared.node].role == Role::Receiver {
+        reserve(&shared.folder);
+    }
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
     match read.and_then(|_| file::decode(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
@@ -120,8 +128,7 @@ fn run(shared: &Shared) {
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
         let synced = store.answers.get().map_or(Ok(()), Answers::sync);
-        let saved =
-            folder::replace(&shared.folder.join(folder::CONSUMERS), file::encode(consumers).as_bytes());
+        let saved = save(&shared.folder, file::encode(consumers).as_bytes());
         report(shared, saved.and(synced).map(|()| version));
         state = lock(&store.state);
         if is_last {
@@ -132,6 +139,27 @@ fn run(shared: &Shared) {
     }
     state.has_thread = false;
     store.bell.notify_all();
+}
+
+fn save(node: &Path, bytes: &[u8]) -> io::Result<()> {
+    let replace = || folder::replace(&node.join(folder::CONSUMERS), bytes);
+    let saved = replace().or_else(|cause| match cause.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded if fs::remove_file(node.join(RESERVE)).is_ok() => {
+            replace()
+        }
+        _ => Err(cause),
+    });
+    reserve(node);
+    saved
+}
+
+/// Takes as much of the reserve as the disk has room for.
+fn reserve(node: &Path) {
+    let path = node.join(RESERVE);
+    if !fs::metadata(&path).is_ok_and(|file| file.len() == RESERVE_BYTES as u64) {
+        _ = fs::remove_file(&path);
+        _ = File::create_new(path).and_then(|mut file| file.write_all(&vec![0; RESERVE_BYTES]));
+    }
 }
 
 /// Tells those who wait how a save went, and operators when saves begin to fail.

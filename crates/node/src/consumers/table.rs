@@ -3,6 +3,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, RandomState},
+    sync::Weak,
+    time::{Duration, Instant},
 };
 
 use rankcast_topology::DeploymentId;
@@ -33,10 +35,29 @@ pub struct Holder {
     pub name: String,
     /// Who it is. A name belongs to the first who uses it, since a position that another moved would skip batches.
     pub owner: String,
-    /// When the run began, by its own wall clock. It tells runs apart, and orders those that return.
+    /// It gives way to a run of a higher rank.
+    pub rank: Rank,
+    /// Whether it takes the name whatever its rank, as a new run does that cannot raise its rank.
+    pub insists: bool,
+    /// How long the run has lasted, if it says.
+    pub age: Option<Duration>,
+    /// The run holds the name while this lasts, even with no subscription.
+    pub presence: Weak<()>,
+}
+
+/// Tells the runs under one name apart, and orders them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    /// A run may raise this.
     pub started_us: u64,
-    /// Whether it has held the name before, here or elsewhere. If so it gives way to a later run.
-    pub returning: bool,
+    /// A random number, or 0.
+    pub instance: u64,
+}
+
+impl Rank {
+    fn is_same_run(self, other: Self) -> bool {
+        self == other || self.instance != 0 && self.instance == other.instance
+    }
 }
 
 /// Where a consumer resumes in one stream.
@@ -72,7 +93,13 @@ pub struct Consumer {
     /// What it has read at this receiver and acknowledged, by the stream's name in lower case.
     #[serde(default, rename = "readings", alias = "taken")]
     pub taken: BTreeMap<String, Taken>,
-    /// Whether a subscription holds it.
+    /// The rank of its last holder.
+    #[serde(default)]
+    pub holder: Rank,
+    /// How long ago that run began, if it has said so since the node started.
+    #[serde(skip)]
+    pub holder_age: Option<Duration>,
+    /// Whether a program holds it.
     #[serde(skip)]
     pub connected: bool,
 }
@@ -121,7 +148,7 @@ pub enum Refusal {
          delete some with `rankcast consumers delete`"
     )]
     Full,
-    /// A subscription holds it.
+    /// A program holds it.
     #[error("consumer {0} is connected: stop its program first")]
     Connected(String),
 }
@@ -142,8 +169,10 @@ struct Entry {
     positions: BTreeMap<String, Position>,
     handed: BTreeMap<String, Handed>,
     taken: BTreeMap<String, Taken>,
-    /// The latest holder's `started_us`, since the node started.
-    holder: u64,
+    /// The last holder, and its age as of when it last gave that.
+    holder: Rank,
+    age: Option<(Duration, Instant)>,
+    presence: Weak<()>,
     /// The streams that it has acknowledged in.
     moved: BTreeSet<String>,
     calls: BTreeMap<u64, Call>,
@@ -157,9 +186,9 @@ struct Call {
 
 impl Table {
     pub fn restore(consumers: Vec<Consumer>) -> Self {
-        let entry = |Consumer { name, owner, positions, taken, .. }| {
+        let entry = |Consumer { name, owner, positions, taken, holder, .. }| {
             let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
-            (name, Entry { owner, positions, taken, ..Entry::default() })
+            (name, Entry { owner, positions, taken, holder, ..Entry::default() })
         };
         let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
         Self { positions: entries.values().map(|entry| entry.positions.len()).sum(), entries, version: 0 }
@@ -294,21 +323,19 @@ impl Table {
         if entry.owner != holder.owner {
             return Err(Refusal::NotOwner { name, owner: entry.owner.clone() });
         }
-        if holder.returning && holder.started_us < entry.holder {
+        if holder.rank < entry.holder && !holder.insists && !holder.rank.is_same_run(entry.holder) {
             return Err(Refusal::Replaced(name));
         }
-        if std::mem::replace(&mut entry.holder, holder.started_us) != holder.started_us {
-            entry.calls.clear();
-            entry.moved.clear();
-            entry.handed.clear();
-        }
+        // The rank is saved, or a run that was replaced could return after a restart.
+        self.version += u64::from(entry.admit(holder) && !entry.positions.is_empty());
         let consumer = work(self, &name).map(|()| self.entries[&name].view(&name));
         self.prune(&name);
         consumer
     }
 
-    /// A holder's first word on a stream stands, even if it is lower: what was kept may be from a history that is gone.
-    /// Its later ones may overtake each other, so they only raise the position.
+    /// The first word on a stream of a holder with no `instance` stands, even if it is lower: what was kept may be from a
+    /// history that is gone. Other words only raise the position. They may overtake each other, or come from a run that
+    /// began while this receiver was away.
     fn store(&mut self, name: &str, positions: Vec<Position>) -> Result<(), Refusal> {
         if !positions.iter().all(Position::is_valid) {
             return Err(Refusal::BadPosition);
@@ -323,7 +350,8 @@ impl Table {
         self.positions = total;
         for (stream, position) in positions {
             let entry = self.entry(name);
-            let is_first = position.acknowledged && entry.moved.insert(stream.clone());
+            let is_first =
+                position.acknowledged && entry.holder.instance == 0 && entry.moved.insert(stream.clone());
             let moves = |kept: &Position| *kept != position && (is_first || kept.next <= position.next);
             if entry.positions.get(&stream).is_none_or(moves) {
                 entry.positions.insert(stream, position);
@@ -345,6 +373,23 @@ impl Table {
 }
 
 impl Entry {
+    /// Makes a run the holder, which ends the calls of any other. Returns whether the rank has changed.
+    fn admit(&mut self, holder: &Holder) -> bool {
+        let before = self.holder;
+        if !holder.rank.is_same_run(before) {
+            self.calls.clear();
+            self.moved.clear();
+            self.handed.clear();
+            (self.holder, self.presence) = (holder.rank, Weak::new());
+        }
+        self.holder = self.holder.max(holder.rank);
+        self.age = holder.age.map(|age| (age, Instant::now()));
+        if holder.presence.strong_count() > 0 {
+            self.presence = holder.presence.clone();
+        }
+        self.holder != before
+    }
+
     fn check_sent(&self, stream: &str, next: Seq) -> Result<(), Refusal> {
         let key = stream.to_lowercase();
         match self.calls.values().filter_map(|call| call.sent.get(&key)).max() {
@@ -360,7 +405,9 @@ impl Entry {
             owner: self.owner.clone(),
             positions,
             taken: self.taken.clone(),
-            connected: !self.calls.is_empty(),
+            holder: self.holder,
+            holder_age: self.age.map(|(age, as_of)| age + as_of.elapsed()),
+            connected: !self.calls.is_empty() || self.presence.strong_count() > 0,
         }
     }
 }
@@ -380,7 +427,12 @@ mod tests {
     use super::*;
 
     fn holder(started_us: u64, returning: bool) -> Holder {
-        Holder { name: "Relays".into(), owner: "user:1".into(), started_us, returning }
+        let (name, owner, rank) = ("Relays".into(), "user:1".into(), Rank { started_us, instance: 0 });
+        Holder { name, owner, rank, insists: !returning, age: None, presence: Weak::new() }
+    }
+
+    fn ranked(started_us: u64, instance: u64) -> Holder {
+        Holder { rank: Rank { started_us, instance }, ..holder(0, true) }
     }
 
     fn at(next: Seq) -> Vec<Position> {
@@ -418,6 +470,28 @@ mod tests {
         open(&mut table, &holder(1, false), 2).unwrap();
         assert_eq!(old.try_recv(), Err(TryRecvError::Closed));
         table.acknowledge(&holder(1, true), at(2)).unwrap();
+    }
+
+    #[test]
+    fn of_two_runs_with_one_reading_of_the_clock_one_ends_the_other() {
+        let mut table = Table::default();
+        let mut first = open(&mut table, &ranked(5, 1), 1).unwrap();
+        let mut second = open(&mut table, &ranked(5, 2), 2).unwrap();
+        assert!(table.acknowledge(&ranked(5, 1), at(2)).is_err());
+        assert_eq!(
+            [first.try_recv(), second.try_recv()],
+            [Err(TryRecvError::Closed), Err(TryRecvError::Empty)]
+        );
+    }
+
+    #[test]
+    fn a_run_that_raises_its_rank_keeps_its_call_and_its_earlier_requests_lower_nothing() {
+        let mut table = Table::default();
+        let mut call = open(&mut table, &ranked(5, 1), 1).unwrap();
+        table.acknowledge(&ranked(9, 1), at(2)).unwrap();
+        table.acknowledge(&ranked(5, 1), at(3)).unwrap();
+        assert!(table.acknowledge(&ranked(7, 2), at(4)).is_err());
+        assert_eq!((call.try_recv(), next(&table)), (Err(TryRecvError::Empty), 3));
     }
 
     #[test]

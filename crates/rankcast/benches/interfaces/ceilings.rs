@@ -131,7 +131,7 @@ fn new_name() -> String {
 
 /// Acknowledges each reply, and waits for the answer.
 async fn consume_plain(grid: &Path, payload: &Bytes) {
-    let holder = Some(proto::Holder { name: new_name(), started_us: 1, returning: false });
+    let holder = Some(proto::Holder { name: new_name(), started_us: 1, ..Default::default() });
     let starts = vec![Start::Now("north".into()).into()];
     let first = proto::SubscribeRequest { starts, holder: holder.clone(), ..Default::default() };
     let mut stub = plain_stub(&grid.join("receiver-1")).await;

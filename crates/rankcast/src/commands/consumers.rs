@@ -45,14 +45,14 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-fn to_json(Consumer { name, owner, connected, acknowledged, begun }: Consumer) -> String {
+fn to_json(Consumer { name, owner, connected, acknowledged, begun, .. }: Consumer) -> String {
     let [acknowledged, begun] =
         [acknowledged, begun].map(|it| Vec::from_iter(it.iter().map(Position::to_string)));
     json!({"name": name, "owner": owner, "connected": connected, "acknowledged": acknowledged, "begun": begun})
         .to_string()
 }
 
-fn to_text(Consumer { name, owner, connected, acknowledged, begun }: Consumer) -> String {
+fn to_text(Consumer { name, owner, connected, acknowledged, begun, .. }: Consumer) -> String {
     let state = if connected { "connected" } else { "not connected" };
     // A client chose the stream's name.
     let lines = acknowledged.iter().chain(&begun).map(|it| format!("\n  {}", it.to_string().escape_debug()));

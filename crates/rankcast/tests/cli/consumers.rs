@@ -17,12 +17,12 @@ use crate::{
     outcomes::channel,
 };
 
-const CONSUME: &str = "subscribe receiver-1 --consumer c --exec ./act";
+pub const CONSUME: &str = "subscribe receiver-1 --consumer c --exec ./act";
 const NEW: &str = "the consumer is new here";
 
 /// A deployment with a script `act`, which adds its batch as a line to `acted`. If a file `before-BATCH` or
 /// `after-BATCH` exists, it renames that to `held` there, and waits until it has gone.
-fn running() -> Grid {
+pub fn running() -> Grid {
     let grid = Grid::running();
     grid.write(
         "act",
@@ -36,13 +36,13 @@ fn running() -> Grid {
 }
 
 /// What has been acted on since the last call.
-fn acted(grid: &Grid) -> String {
+pub fn acted(grid: &Grid) -> String {
     let acted = grid.read("acted");
     grid.write("acted", "");
     acted.trim().replace('\n', " ")
 }
 
-fn await_acted(grid: &Grid, word: &str) {
+pub fn await_acted(grid: &Grid, word: &str) {
     eventually(word, || grid.read("acted").lines().any(|line| line == word));
 }
 
@@ -54,11 +54,11 @@ fn is_new(grid: &Grid, command: &str) -> bool {
 }
 
 /// Starts a consumer whose notices go to `notices`.
-fn spawn(grid: &Grid, command: &str) -> Running {
+pub fn spawn(grid: &Grid, command: &str) -> Running {
     Running(grid.command(command).stderr(fs::File::create(grid.path("notices")).unwrap()).spawn().unwrap())
 }
 
-fn await_position(grid: &Grid, receiver: &str, next: u64) {
+pub fn await_position(grid: &Grid, receiver: &str, next: u64) {
     let line = format!("/north/{next}\n");
     eventually("the position", || grid.ok(&format!("consumers list {receiver}")).contains(&line));
 }
@@ -360,7 +360,7 @@ async fn a_plain_client_keeps_its_beginning_and_its_notice_until_it_acknowledges
     let grid = Grid::running();
     grid.publish("old");
     let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
-    let holder = |started_us| Some(proto::Holder { name: "c".into(), started_us, returning: false });
+    let holder = |started_us| Some(proto::Holder { name: "c".into(), started_us, ..Default::default() });
     let first = |run| {
         let starts = vec![Start::Now("north".into()).into()];
         tokio_stream::iter([proto::SubscribeRequest { starts, holder: holder(run), ..Default::default() }])

@@ -10,6 +10,7 @@ mod failover;
 mod files;
 mod grid;
 mod history;
+mod holders;
 mod importing;
 #[cfg(feature = "lab")]
 mod lab;

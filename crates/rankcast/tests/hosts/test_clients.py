@@ -36,3 +36,18 @@ def test_a_client_whose_machine_vanishes_is_dropped_within_a_minute(
     time.sleep(4)
     sh("ip link set far down", under=far)
     eventually("its end", lambda: not is_connected())
+
+
+def test_a_receiver_whose_disk_has_filled_still_saves_its_consumers(grid: Grid) -> None:
+    grid.init()
+    script = """cp -a receiver-1 was && mount -t tmpfs -o size=4m none receiver-1
+        cp -a was/. receiver-1 && exec "$@" """
+    grid.launch("receiver-1", under=["unshare", "--mount", "sh", "-c", script, "sh"])
+    grid.start()
+    inside = ["nsenter", "--mount", "--wd", f"--target={grid.nodes['receiver-1'].pid}"]
+    eventually("the receiver", lambda: grid.run("status", "receiver-1", under=inside).returncode == 0)
+    sh("! cat /dev/zero > receiver-1/filler", under=inside)
+    for line in "first", "second":
+        grid.publish(line)
+        done = grid.run("subscribe", "receiver-1", "--consumer=c", "--exec=cat", "--count=1", under=inside)
+        assert (done.stdout, done.returncode) == (line, 0), done.stderr

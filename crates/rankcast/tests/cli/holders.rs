@@ -1,0 +1,167 @@
+//! Who holds a consumer's name, and where it starts when some of its receivers are slow or away.
+
+use std::{fs, thread, time::Duration};
+
+use rankcast_client::{
+    Error, Start, Subscriber,
+    proto::{self, rankcast_client::RankcastClient},
+};
+use rustix::process::Signal;
+use tokio::time::timeout;
+
+use crate::{
+    consumers::{CONSUME, acted, await_acted, await_position, running, spawn},
+    grid::{Grid, PATIENCE, eventually},
+    outcomes::channel,
+};
+
+const AT_BOTH: &str = "subscribe receiver-1 --fallback receiver-2 --consumer c --exec ./act";
+const MAY_REPEAT: &str = "has not answered, so this start may repeat";
+
+/// Of the batches a, b and c, receiver-1 knows that the consumer has acknowledged the first, and receiver-2 the first two.
+fn with_the_fallback_ahead() -> Grid {
+    let grid = running();
+    grid.publish("a b c");
+    grid.ok(&format!("{CONSUME} --count 1"));
+    grid.ok("subscribe receiver-2 --consumer c --exec ./act --count 2");
+    acted(&grid);
+    grid
+}
+
+#[test]
+fn a_starting_consumer_waits_for_a_slow_receiver_that_holds_a_further_position() {
+    let grid = with_the_fallback_ahead();
+    grid.node("receiver-2").signal(Signal::STOP);
+    let mut consumer = spawn(&grid, &format!("{AT_BOTH} --count 1"));
+    thread::sleep(Duration::from_millis(1500));
+    grid.node("receiver-2").signal(Signal::CONT);
+    assert!(consumer.wait().success());
+    // A busy machine may stretch the pause until the receiver counts as lost.
+    assert_eq!(acted(&grid), if grid.read("notices").contains(MAY_REPEAT) { "b" } else { "c" });
+}
+
+#[test]
+fn a_consumer_that_starts_past_a_dead_receiver_is_told_of_repeats_and_does_not_set_that_one_back() {
+    let mut grid = with_the_fallback_ahead();
+    grid.ok("subscribe receiver-2 --consumer c --exec true --count 1");
+    grid.kill("receiver-2");
+    grid.write("before-c", "");
+    let consumer = spawn(&grid, AT_BOTH);
+    eventually("the batch", || grid.path("held").exists());
+    assert!(grid.read("notices").contains(MAY_REPEAT), "{}", grid.read("notices"));
+    grid.start("receiver-2");
+    eventually("its acknowledgement", || !grid.ok("consumers list receiver-2").contains("not connected"));
+    drop(consumer);
+    fs::remove_file(grid.path("held")).unwrap();
+    assert!(grid.ok("consumers list receiver-2").contains("/north/4\n"));
+}
+
+async fn read_to_the_end(subscriber: &mut Subscriber) -> Error {
+    loop {
+        if let Err(end) = subscriber.next().await {
+            return end;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_programs_that_start_together_under_one_name_exactly_one_goes_on() {
+    let grid = Grid::running();
+    grid.publish("a");
+    let named =
+        |receivers| Subscriber::new(grid.endpoints(receivers), [Start::Oldest("north".into())]).named("c");
+    for round in 0..60 {
+        let second = [["receiver-1", "receiver-2"], ["receiver-2", "receiver-1"]][round % 2];
+        let (mut older, mut younger) = (named(["receiver-1", "receiver-2"]), named(second));
+        if round % 3 == 0 {
+            // The one that was made first calls second.
+            younger.next().await.unwrap();
+        }
+        let first_end = async {
+            tokio::select! {
+                end = read_to_the_end(&mut older) => (end, false),
+                end = read_to_the_end(&mut younger) => (end, true),
+            }
+        };
+        let (end, older_is_left) = timeout(PATIENCE, first_end).await.expect("both go on");
+        assert!(end.to_string().contains("another program"), "{end}");
+        let mut left = if older_is_left { older } else { younger };
+        let second_end = timeout(Duration::from_millis(30), read_to_the_end(&mut left)).await;
+        assert!(second_end.is_err(), "both ended in round {round}");
+    }
+}
+
+#[tokio::test]
+async fn a_run_whose_clock_was_fast_does_not_end_the_next_from_a_receiver_that_was_away() {
+    let mut grid = with_the_fallback_ahead();
+    let mut stub = RankcastClient::new(channel(&grid, "receiver-2/api.sock").await);
+    let kept = stub.get_consumer(proto::ConsumerName { name: "c".into() }).await.unwrap().into_inner();
+    let holder = Some(proto::Holder { name: "c".into(), started_us: 1 << 60, ..Default::default() });
+    let mut request = proto::AcknowledgeRequest { holder, sync: true, ..Default::default() };
+    request.positions = kept.acknowledged;
+    stub.acknowledge(request).await.unwrap();
+    fs::rename(grid.path("receiver-2/api.sock"), grid.path("receiver-2/aside")).unwrap();
+    let mut consumer = spawn(&grid, AT_BOTH);
+    await_acted(&grid, "c");
+    fs::rename(grid.path("receiver-2/aside"), grid.path("receiver-2/api.sock")).unwrap();
+    await_position(&grid, "receiver-2", 4);
+    grid.kill("receiver-1");
+    grid.publish("d");
+    await_acted(&grid, "d");
+    consumer.signal(Signal::TERM);
+    assert!(consumer.wait().success(), "{}", grid.read("notices"));
+}
+
+#[test]
+fn a_run_that_was_replaced_cannot_return_once_the_receiver_has_restarted() {
+    let mut grid = running();
+    let mut old = spawn(&grid, CONSUME);
+    grid.publish("a");
+    await_position(&grid, "receiver-1", 2);
+    // Its call ends with the receiver, and so does not tell it that it has been replaced.
+    old.signal(Signal::STOP);
+    eventually("the save", || {
+        fs::read_to_string(grid.path("receiver-1/consumers")).is_ok_and(|it| it.contains(":2,"))
+    });
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    grid.publish("b");
+    grid.ok(&format!("{CONSUME} --count 1"));
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    old.signal(Signal::CONT);
+    assert_eq!(old.wait().code(), Some(1));
+    assert_eq!(acted(&grid), "a b");
+}
+
+#[test]
+fn a_fallback_refuses_to_delete_a_consumer_that_is_running() {
+    let grid = running();
+    grid.publish("a");
+    let consumer = spawn(&grid, AT_BOTH);
+    await_position(&grid, "receiver-2", 2);
+    grid.fails("consumers delete receiver-2 c", "stop its program first");
+    drop(consumer);
+    eventually("the deletion", || grid.run("consumers delete receiver-2 c", b"").status.success());
+}
+
+#[test]
+fn a_consumer_begins_at_now_only_once_that_place_is_on_a_disk() {
+    let mut grid = running();
+    grid.publish("old");
+    let draft = grid.path("receiver-1/.consumers.new");
+    fs::create_dir(&draft).unwrap();
+    let consumer = spawn(&grid, &format!("{CONSUME} --from now"));
+    eventually("a notice", || {
+        ["cannot save", "begins at"].iter().any(|it| grid.read("notices").contains(it))
+    });
+    assert!(!grid.read("notices").contains("begins at"));
+    fs::remove_dir(&draft).unwrap();
+    eventually("it to begin", || grid.read("notices").contains("begins at"));
+    drop(consumer);
+    grid.kill("receiver-1");
+    grid.publish("a");
+    grid.start("receiver-1");
+    grid.ok(&format!("{CONSUME} --from now --count 1"));
+    assert_eq!(acted(&grid), "a");
+}
