@@ -35,6 +35,8 @@ pub enum Request {
     Reply { ticket: Ticket, reply: crate::receipt::Reply },
     /// To a receiver as it starts: its last record of the batches that it has had.
     Received(Bytes),
+    /// To a receiver as it starts: its latest records of when batches came, end to end.
+    Times(Bytes),
     /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
     /// outlived the retention time, and any other gets all that the log still keeps.
     Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },

@@ -16,9 +16,10 @@ use crate::{Event, Kind, Position, proto};
 
 /// A receiver has saved what it was told at two times so far apart, unless it crashed just after both.
 const REPEATED_FOR: Duration = Duration::from_secs(2);
-/// What is kept of one stream for receivers that are away. Past these the oldest batches get no receipt.
+/// What is kept of one stream for receivers that are away. Past these the oldest batches get no receipt. They keep a
+/// request for 64 streams within the 1 MiB that a node reads.
 const MAX_READINGS: usize = 64;
-const MAX_LEFT_OUT: usize = 1024;
+const MAX_LEFT_OUT: usize = 512;
 
 /// One consumer's, by stream.
 #[derive(Default)]

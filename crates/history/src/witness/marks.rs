@@ -2,8 +2,10 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use bytes::Bytes;
 use rangemap::RangeSet;
-use rankcast_wire::{Budget, Identity, Seq, Time};
+use rankcast_topology::take_decoded;
+use rankcast_wire::{Budget, Identity, Seq, Time, encode};
 
 use super::NOTHING;
 use crate::message::{Answer, Ask, LEAST_ROOM, Mark, Question};
@@ -25,6 +27,8 @@ pub struct Marks {
     /// The batches that have no mark yet, and when the last came.
     unmarked: (RangeSet<Seq>, u64),
     moments: Budget,
+    /// What has been pushed since the last record, with the wall clock.
+    unrecorded: Vec<(Range<Seq>, u64)>,
 }
 
 impl Marks {
@@ -32,11 +36,46 @@ impl Marks {
     pub fn new(me: &Identity) -> Self {
         let [a, b, c, d, ..] = me.seed("marks");
         let ((marks, dropped, unmarked), moments) = (Default::default(), Budget::new(MOMENTS.0, MOMENTS.1));
-        Self { run: u32::from_le_bytes([a, b, c, d]), marks, dropped, unmarked, moments }
+        Self {
+            run: u32::from_le_bytes([a, b, c, d]),
+            marks,
+            dropped,
+            unmarked,
+            moments,
+            unrecorded: Vec::new(),
+        }
     }
 
     /// Notes batches that the receiver has verified for the first time.
     pub fn push(&mut self, seqs: Range<Seq>, now: Time, wall: u64) {
+        let joined = self.unrecorded.pop_if(|(last, at)| (last.end, *at) == (seqs.start, wall));
+        self.unrecorded.push((joined.map_or(seqs.start, |(last, _)| last.start)..seqs.end, wall));
+        self.add(seqs, now, wall);
+    }
+
+    /// What has been pushed since the last call, for the next start.
+    pub fn take_record(&mut self) -> Option<Bytes> {
+        self.unrecorded.first()?;
+        Some(self.unrecorded.drain(..).flat_map(|entry| encode(&entry)).collect())
+    }
+
+    /// Takes earlier runs' records, end to end, before any push. A monitor keeps the first time that it hears for a batch.
+    pub fn restore(&mut self, mut records: &[u8]) {
+        // It stands in for the monotonic clock, so it rises even where the wall clock was set back.
+        let mut elapsed = 0_u64;
+        while let Some(((seqs, wall), rest)) = take_decoded::<(Range<Seq>, u64)>(records)
+            && !seqs.is_empty()
+        {
+            elapsed =
+                elapsed.saturating_add(wall.div_ceil(1000).abs_diff(self.unmarked.1).saturating_mul(1000));
+            self.add(seqs, Time(elapsed), wall);
+            records = rest;
+        }
+        self.mark();
+        self.moments = Budget::new(MOMENTS.0, MOMENTS.1);
+    }
+
+    fn add(&mut self, seqs: Range<Seq>, now: Time, wall: u64) {
         let wall_ms = wall.div_ceil(1000);
         if wall_ms != self.unmarked.1 && self.moments.take(now, 1) {
             self.mark();

@@ -1,6 +1,6 @@
-//! What a receiver may yet have to tell a writer: its consumers' replies, and which batches it has had.
+//! What a receiver may yet have to tell a writer or a monitor: its consumers' replies, and which batches it had when.
 //!
-//! A thread of its own writes both at once, so they outlast the process, and no disk holds up a lane. Replies are synced
+//! A thread of its own writes them at once, so they outlast the process, and no disk holds up a lane. Replies are synced
 //! before any position that passes their batches is. What is damaged, or another node's, is passed over.
 
 use std::{
@@ -26,10 +26,14 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{folder::CONSUMERS, shared::lock};
 
-/// A stream's files. Replies are added to the one until it has all that a lane holds, and then it becomes the other.
-const REPLIES: &str = "replies";
-const OLD_REPLIES: &str = "old-replies";
+/// A stream's files. A journal is added to until it is full, and then takes the place of its old one.
+const REPLIES: Journal =
+    Journal { kinds: ["old-replies", "replies"], bytes: HELD_REPLY_BYTES as u64, is_synced: true };
+/// About 20,000 moments.
+const TIMES: Journal = Journal { kinds: ["old-times", "times"], bytes: 1 << 20, is_synced: false };
 const RECEIVED: &str = "received";
+/// A record's hash and length take no more.
+const SEAL_BYTES: usize = 40;
 /// A write that takes longer has met a disk that hangs, which must not stop a consumer.
 const TO_WRITE: Duration = Duration::from_millis(200);
 /// One write for each subscription that a stream allows. Behind a disk that hangs, later ones are given up.
@@ -47,6 +51,7 @@ pub(super) struct Answers {
 enum Job {
     Reply(Reply, oneshot::Sender<io::Result<()>>),
     Received(Bytes),
+    Times,
 }
 
 struct Files {
@@ -54,14 +59,20 @@ struct Files {
     owner: (DeploymentId, NodeId),
     /// The streams whose replies may not have reached the disk.
     unsynced: Mutex<BTreeSet<StreamId>>,
+    /// Records of times gather here, so that each stream has one job at most for them.
+    unwritten: Mutex<BTreeMap<StreamId, Vec<u8>>>,
 }
 
-/// Where a file of replies ends, and what they weigh.
-#[derive(Default)]
-struct End {
-    offset: u64,
-    weight: usize,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Journal {
+    /// The old file, and the one that grows.
+    kinds: [&'static str; 2],
+    bytes: u64,
+    is_synced: bool,
 }
+
+/// The journals that have been written to, and where each ends.
+type Ends = BTreeMap<(StreamId, Journal), u64>;
 
 impl Answers {
     pub fn load(
@@ -69,15 +80,19 @@ impl Answers {
         owner: (DeploymentId, NodeId),
         streams: impl Iterator<Item = StreamId>,
     ) -> Self {
-        let files = Arc::new(Files { folder: folder.into(), owner, unsynced: Mutex::default() });
+        let files = Arc::new(Files {
+            folder: folder.into(),
+            owner,
+            unsynced: Mutex::default(),
+            unwritten: Mutex::default(),
+        });
         let load = |stream| {
             let received = files.read(stream, RECEIVED).0.into_iter().take(1).map(Request::Received);
-            let replies = [OLD_REPLIES, REPLIES].into_iter().flat_map(|kind| files.replies(stream, kind).0);
+            let records = |journal: Journal| journal.kinds.map(|kind| files.read(stream, kind).0).concat();
+            let times = Request::Times(records(TIMES).concat().into());
             // No caller has this ticket.
-            (
-                stream,
-                received.chain(replies.map(|reply| Request::Reply { ticket: u64::MAX, reply })).collect(),
-            )
+            let reply = |record: Bytes| Some(Request::Reply { ticket: u64::MAX, reply: decode(&record)? });
+            (stream, received.chain([times]).chain(records(REPLIES).into_iter().filter_map(reply)).collect())
         };
         Self {
             found: Mutex::new(streams.map(load).collect()),
@@ -104,20 +119,28 @@ impl Answers {
         self.post(stream, Job::Received(record));
     }
 
+    pub fn keep_times(&self, stream: StreamId, record: &[u8]) {
+        let mut unwritten = lock(&self.files.unwritten);
+        let waiting = unwritten.entry(stream).or_default();
+        if (waiting.len() as u64) < TIMES.bytes && (!waiting.is_empty() || self.post(stream, Job::Times)) {
+            waiting.extend(record);
+        }
+    }
+
     /// Makes the replies that have been written outlast a power cut.
     pub fn sync(&self) -> io::Result<()> {
         let streams = std::mem::take(&mut *lock(&self.files.unsynced));
-        streams.into_iter().try_for_each(|stream| self.files.create(stream, REPLIES)?.sync_data())
+        streams.into_iter().try_for_each(|stream| self.files.create(stream, REPLIES.kinds[1])?.sync_data())
     }
 
-    fn post(&self, stream: StreamId, job: Job) {
+    fn post(&self, stream: StreamId, job: Job) -> bool {
         let jobs = self.jobs.get_or_init(|| {
             let ((jobs, posted), files) = (mpsc::sync_channel(MAX_JOBS), self.files.clone());
             // Without the thread, each job fails as it is posted.
             _ = thread::Builder::new().name("answers".into()).spawn(move || files.run(posted));
             jobs
         });
-        _ = jobs.try_send((stream, job));
+        jobs.try_send((stream, job)).is_ok()
     }
 }
 
@@ -127,8 +150,14 @@ impl Files {
         for (stream, job) in jobs {
             match job {
                 Job::Reply(reply, done) => {
-                    let end = ends.entry(stream).or_insert_with(|| self.replies(stream, REPLIES).1);
-                    _ = done.send(self.append(stream, end, &reply));
+                    // Padded to its weight, so that a full journal has as many as a lane holds.
+                    let mut record = encode(&reply).to_vec();
+                    record.resize(record.len().max(reply.weight() - SEAL_BYTES), 0);
+                    _ = done.send(self.append((stream, REPLIES), &mut ends, record));
+                }
+                Job::Times => {
+                    let records = lock(&self.unwritten).remove(&stream).unwrap_or_default();
+                    _ = self.append((stream, TIMES), &mut ends, records);
                 }
                 // Without it, a receiver only fetches again what it is asked about.
                 Job::Received(record) => {
@@ -141,24 +170,26 @@ impl Files {
     }
 
     /// It writes over whatever a crash or a full disk has left of a record.
-    fn append(&self, stream: StreamId, end: &mut End, reply: &Reply) -> io::Result<()> {
-        if end.weight >= HELD_REPLY_BYTES {
-            self.create(stream, REPLIES)?.sync_data()?;
-            fs::rename(self.path(stream, REPLIES), self.path(stream, OLD_REPLIES))?;
-            *end = End::default();
+    fn append(
+        &self,
+        (stream, journal): (StreamId, Journal),
+        ends: &mut Ends,
+        record: Vec<u8>,
+    ) -> io::Result<()> {
+        let [old, kind] = journal.kinds;
+        let end = ends.entry((stream, journal)).or_insert_with(|| self.read(stream, kind).1);
+        if *end >= journal.bytes {
+            if journal.is_synced {
+                self.create(stream, kind)?.sync_data()?;
+            }
+            fs::rename(self.path(stream, kind), self.path(stream, old))?;
+            *end = 0;
         }
-        let record = self.seal(stream, encode(reply));
-        self.create(stream, REPLIES)?.write_all_at(&record, end.offset)?;
-        *end = End { offset: end.offset + record.len() as u64, weight: end.weight + reply.weight() };
-        lock(&self.unsynced).insert(stream);
+        let record = self.seal(stream, record.into());
+        self.create(stream, kind)?.write_all_at(&record, *end)?;
+        *end += record.len() as u64;
+        lock(&self.unsynced).extend(journal.is_synced.then_some(stream));
         Ok(())
-    }
-
-    fn replies(&self, stream: StreamId, kind: &str) -> (Vec<Reply>, End) {
-        let (records, offset) = self.read(stream, kind);
-        let replies = Vec::from_iter(records.iter().filter_map(|record| decode::<Reply>(record)));
-        let weight = replies.iter().map(Reply::weight).sum();
-        (replies, End { offset, weight })
     }
 
     /// A file's records up to the first that is not whole, and where they end.
@@ -228,7 +259,7 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path();
         keep(folder, 1..4).await;
-        load(folder, 1).files.create(STREAM, REPLIES).unwrap().set_len(10_000).unwrap();
+        load(folder, 1).files.create(STREAM, REPLIES.kinds[1]).unwrap().set_len(10_000).unwrap();
         keep(folder, 4..6).await;
         assert_eq!((found(folder, 1), found(folder, 2)), (vec![1, 2, 4, 5], vec![]));
     }

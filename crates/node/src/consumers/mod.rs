@@ -14,7 +14,7 @@ use std::{
     task::Context,
 };
 
-use rankcast_protocol::Input;
+use rankcast_protocol::{Input, Output};
 use rankcast_topology::{Mesh, StreamId};
 use rankcast_wire::{
     Lane, Seq,
@@ -48,10 +48,11 @@ pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterato
     shared.consumers.read(table::Table::list).into_iter().filter_map(taken).chain(answers).map(Input::Request)
 }
 
-/// Keeps a lane's record of the batches that it has had, for the next start.
-pub(crate) fn keep_received(shared: &Shared, stream: StreamId, record: bytes::Bytes) {
-    if let Some(answers) = shared.consumers.answers.get() {
-        answers.keep_received(stream, record);
+/// Keeps a lane's records of the batches that it has had, for the next start.
+pub(crate) fn keep_records(shared: &Shared, out: &mut Output) {
+    if let (Some(answers), Lane::Stream(stream)) = (shared.consumers.answers.get(), out.io.lane) {
+        out.times.take().into_iter().for_each(|record| answers.keep_times(stream, &record));
+        out.received.take().into_iter().for_each(|record| answers.keep_received(stream, record));
     }
 }
 

@@ -145,9 +145,7 @@ impl Host<Arc<Outlet>> for Thread {
         if let (Some(memo), Lane::Stream(stream)) = (out.memo.take(), out.io.lane) {
             memos::put(&self.shared, stream, memo);
         }
-        if let (Some(record), Lane::Stream(stream)) = (out.received.take(), out.io.lane) {
-            consumers::keep_received(&self.shared, stream, record);
-        }
+        consumers::keep_records(&self.shared, out);
         lock(&self.shared.lane_totals[self.index]).set(out.io.lane, &out.io.counters);
         // Through a backlog, earlier flights must leave while later ones are worked on.
         self.held.release(self.index);

@@ -63,6 +63,8 @@ pub(super) struct Cursor {
     pub expired: u64,
     /// The batches that it was given a gap for.
     pub skipped: RangeSet<Seq>,
+    /// Where it began, or 0 if that was at a position, which stands for having had what came before.
+    pub joined: Seq,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -111,6 +113,7 @@ impl Cursor {
             age: None,
             expired: 0,
             skipped: RangeSet::new(),
+            joined: position,
             credit,
             fetched_to: position,
             state: None,
@@ -136,6 +139,7 @@ impl Cursor {
 
     /// Begins at a position that its client gave.
     pub fn resume(&mut self, out: &mut Outbox) {
+        self.joined = 0;
         self.unvouched = self.history == 0 && self.position > 1;
         self.begin(out);
     }

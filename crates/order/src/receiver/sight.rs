@@ -1,6 +1,6 @@
 //! What receipts need of a receiver.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 use rankcast_topology::StreamKeys;
@@ -10,11 +10,13 @@ use super::Receiver;
 use crate::fetch::{ASK_LIFE, Owner};
 
 impl Receiver {
-    /// Each subscription, the first number that it has not been handed, and the batches that it was given a gap for.
-    pub fn handed(&self) -> impl Iterator<Item = (Ticket, Seq, &RangeSet<Seq>)> {
+    /// Each subscription, the numbers from where it joined to the first that it has not been handed,
+    /// and the batches that it was given a gap for.
+    pub fn handed(&self) -> impl Iterator<Item = (Ticket, Range<Seq>, &RangeSet<Seq>)> {
         static NONE: RangeSet<Seq> = RangeSet::new();
-        let begun = self.subscriptions.cursors().iter().map(|it| (it.ticket, it.position, &it.skipped));
-        begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0, &NONE)))
+        let begun =
+            self.subscriptions.cursors().iter().map(|it| (it.ticket, it.joined..it.position, &it.skipped));
+        begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0..0, &NONE)))
     }
 
     /// The keys with which it can read sealed batches.

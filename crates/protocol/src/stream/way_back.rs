@@ -3,7 +3,7 @@
 use rankcast_history::{Commits, Courier, Desk, Marks, Post};
 use rankcast_receipts::{Forwarder, Log, Part, Responder, Sight, Tally};
 use rankcast_topology::StreamId;
-use rankcast_wire::{Identity, Outbox, Time, Topic, earliest};
+use rankcast_wire::{Identity, Outbox, Time, Topic, api::Request, earliest};
 
 use super::{Keeper, Receiver, Relay, Source};
 use crate::{Input, Machine, Output};
@@ -19,6 +19,11 @@ pub trait Host: Machine + Sized {
 
     /// Tells the parts what has happened, and lets them do what is due.
     fn pump(&mut self, parts: &mut Parts<Self>, out: &mut Outbox);
+
+    /// Its notes, if they must outlast a restart.
+    fn marks(_: &mut Self::Notes) -> Option<&mut Marks> {
+        None
+    }
 }
 
 type Parts<M> = (<M as Host>::Part, <M as Host>::Post, <M as Host>::Notes);
@@ -36,9 +41,13 @@ impl<M: Host> WithWayBack<M> {
     /// Returns what is left of an input for the machine.
     fn take(&mut self, input: Input, out: &mut Outbox) -> Option<Input> {
         let is_due = |deadline: Option<Time>| deadline.is_some_and(|due| due <= out.now);
-        let (part, post, _) = &mut self.parts;
+        let (part, post, notes) = &mut self.parts;
         match input {
             Input::Tick if is_due(part.deadline()) && !is_due(self.machine.deadline()) => return None,
+            Input::Request(Request::Times(records)) => {
+                M::marks(notes)?.restore(&records);
+                return None;
+            }
             Input::Request(request) => return part.request(request, out).map(Input::Request),
             Input::Message { link, topic: Topic::Receipt, bytes } => {
                 part.message(link, &bytes, out);
@@ -70,6 +79,7 @@ impl<M: Host> Machine for WithWayBack<M> {
         }
         self.machine.pump(&mut self.parts, &mut out.io);
         out.received = self.parts.0.take_record(out.io.now);
+        out.times = M::marks(&mut self.parts.2).and_then(Marks::take_record);
     }
 
     fn deadline(&self) -> Option<Time> {
@@ -108,6 +118,10 @@ impl Host for Receiver {
 
     fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
         (Responder::new(me, stream), Desk::new(me, stream), Marks::new(me))
+    }
+
+    fn marks(marks: &mut Marks) -> Option<&mut Marks> {
+        Some(marks)
     }
 
     fn pump(&mut self, (responder, desk, marks): &mut Parts<Self>, out: &mut Outbox) {

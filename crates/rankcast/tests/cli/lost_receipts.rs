@@ -28,9 +28,7 @@ async fn a_batch_that_was_in_hand_while_its_receiver_restarted_is_taken_and_keep
     let mut consumer = breakers(&grid, ["receiver-1"]);
     next_batch(&mut consumer).await;
     consumer.reply("north", 1, "first".into()).await.unwrap();
-    eventually("the reply's write", || {
-        grid.path("receiver-1/consumers.replies-0").metadata().is_ok_and(|it| it.len() > 0)
-    });
+    eventually("the reply's write", || has_written(&grid, "replies"));
     grid.kill("receiver-1");
     grid.start("receiver-1");
     consumer.reply("north", 1, "second".into()).await.unwrap();
@@ -65,4 +63,24 @@ async fn every_batch_is_accounted_for_though_hundreds_of_gaps_in_the_consumers_t
         let is_left_out = matches!(waited, Err(rankcast_client::Unconfirmed::LeftOut { .. }));
         assert!(if seq % 2 == 0 { waited.is_ok() } else { is_left_out }, "{seq}: {waited:?}");
     }
+}
+
+#[test]
+fn a_receivers_times_outlast_its_restart_while_the_monitor_is_away() {
+    let mut grid = Grid::running();
+    grid.kill("monitor");
+    grid.pipe("publish source-1 --timeout 50s --wait all", b"x");
+    eventually("the time's write", || has_written(&grid, "times"));
+    grid.kill("receiver-1");
+    let killed = jiff::Timestamp::now();
+    grid.start("receiver-1 monitor");
+    grid.delivers("receiver-1", "x");
+    let first = &crate::history::traced(&grid, 1, 2)["receivers"][0];
+    assert_eq!(first["receiver"], "receiver-1");
+    let received: jiff::Timestamp = first["received"].as_str().unwrap().parse().unwrap();
+    assert!(received.as_millisecond() <= killed.as_millisecond() + 1, "{received} is after {killed}");
+}
+
+fn has_written(grid: &Grid, kind: &str) -> bool {
+    grid.path(&format!("receiver-1/consumers.{kind}-0")).metadata().is_ok_and(|file| file.len() > 0)
 }

@@ -206,3 +206,18 @@ fn publish_gives_its_account_at_a_hangup_or_a_quit_unless_that_is_ignored() {
         assert_eq!(err.contains("1 batches were committed, and none after"), handling == "default", "{err}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscriber_that_joins_past_an_unread_batch_does_not_confirm_it() {
+    let grid = Grid::running();
+    let subscribe = |start| Subscriber::new(grid.endpoints(["receiver-1"]), [start]);
+    let (mut slow, mut late) =
+        (subscribe(Start::Oldest("north".into())), subscribe(Start::Now("north".into())));
+    grid.publish("read");
+    next_batch(&mut slow).await;
+    grid.publish("unread");
+    while !matches!(late.next().await.unwrap().kind, Kind::Begin(_)) {}
+    drop(slow);
+    assert_eq!(confirmer(&grid).wait(1, &has()).await, Ok(()));
+    assert_eq!(confirmer(&grid).wait(2, &has().timeout(BRIEFLY)).await, lacking(2));
+}

@@ -61,8 +61,7 @@ pub struct Responder {
     me: Identity,
     stream: StreamId,
     queries: Queries,
-    /// Since it started, and with what its earlier runs had too.
-    since_start: Received,
+    /// With what its earlier runs had.
     received: Received,
     /// When it last gave a record of those, and whether more have come since.
     recorded: (Time, bool),
@@ -90,7 +89,6 @@ impl Responder {
             me: me.clone(),
             readers: Readers::default(),
             needed: None,
-            since_start: Received::default(),
             recorded: Default::default(),
             stream,
             queries,
@@ -107,18 +105,18 @@ impl Responder {
     /// Takes a batch that has been verified, and offered to the subscriptions. Returns its numbers, if it is new.
     pub fn arrived(&mut self, arrival: Arrival) -> Option<std::ops::Range<Seq>> {
         (self.arrivals, self.is_stirred) = (self.arrivals + 1, true);
-        self.recorded.1 |= self.received.insert(arrival).is_some();
-        self.since_start.insert(arrival)
+        self.received.insert(arrival).inspect(|_| self.recorded.1 = true)
     }
 
-    /// The first number that the log holds and has not come since the start, or else one past the log's end.
+    /// The first number that the log holds and the receiver has not had, or else one past the log's end.
     pub fn first_missing(&self, log: &Extent) -> Seq {
-        self.since_start.first_missing(log.oldest, log)
+        self.received.first_missing(log.oldest, log)
     }
 
     /// Takes the subscriptions as they stand. No receipt goes beyond the foremost.
     pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>) {
         let needed = handed.map(|it| self.readers.reached(&it)).max();
+        self.readers.count(needed.unwrap_or_else(|| self.received.end()));
         self.is_stirred |= std::mem::replace(&mut self.needed, needed) != needed;
     }
 
@@ -161,7 +159,7 @@ impl Responder {
 
     /// The first number that must come before any later one counts.
     fn first_gap(&self, sight: &Sight) -> Seq {
-        self.needed.unwrap_or_else(|| self.received.first_missing(0, &sight.log))
+        self.needed.unwrap_or_else(|| self.first_missing(&sight.log))
     }
 
     fn receipts(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> Contents {

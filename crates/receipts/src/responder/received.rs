@@ -80,6 +80,11 @@ impl Received {
         self.0.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })
     }
 
+    /// The number after its last batch.
+    pub fn end(&self) -> Seq {
+        self.0.last_key_value().map_or(0, |(_, run)| run.end)
+    }
+
     /// The first number from `seq` on that the log holds and the receiver has not had, or else one past the log's end.
     pub fn first_missing(&self, mut seq: Seq, log: &Extent) -> Seq {
         seq = seq.max(log.oldest);

@@ -14,9 +14,10 @@ use rankcast_receipts::message::{Contents, Letter, LetterKey, Message};
 use rankcast_topology::{Role, Sample, StreamId};
 use rankcast_wire::{
     Action, Counter, Identity, Lane, Seq, Topic,
-    api::{Answer, Request},
+    api::{Answer, Delivery, Reply, Request},
     decode, encode,
     receipt::{Receipt, Run, Wait, Waited},
+    taken::{Reading, Taken},
 };
 
 use crate::{
@@ -243,4 +244,74 @@ fn an_expired_batch_is_confirmed_by_a_restarted_receiver_to_a_new_writer() {
     rig.wait(2000);
     let wait = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
     assert_eq!(ask(&mut rig, "t", wait).0.lacking, []);
+}
+
+#[test]
+fn a_batch_that_the_only_subscriber_got_a_gap_for_is_not_confirmed() {
+    let mut rig = rig_with(&two_paths(), &["x"], |honest, _, _| {
+        tampered(honest, |lane: &mut dyn Machine, mut input: Input, out: &mut Output| {
+            if let Input::Request(Request::Subscribe { credit, timely, .. }) = &mut input {
+                (*credit, *timely) = (0, true);
+            }
+            lane.handle(input, out);
+            // The rig takes any gap for a failure.
+            out.io.actions.retain(|action| !matches!(action, Action::Reply(_)));
+        })
+    });
+    rig.load(400);
+    rig.wait(70_000);
+    rig.world.request(rig.id("x"), STREAM, Request::Credit { ticket: 0, credit: 100 });
+    rig.load(400);
+    confirms_within(&mut rig, "s", 40, 3000);
+    let wait = wait_for(&rig, 20, &["x"]);
+    assert_eq!(ask(&mut rig, "s", wait).0.lacking, [rig.id("x")]);
+}
+
+/// Whether a new writer confirms a batch that a consumer took before it stopped, once so long has passed.
+fn is_taken_after_a_takeover(millis: u64) -> bool {
+    let mut sample = two_paths().standby("t", &["a", "b"]);
+    sample.draft.streams[0].keep_s = Some(0);
+    let mut rig = rig_with(&sample, &["x"], |honest, _, _| {
+        tampered(honest, |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            lane.handle(input, out);
+            let history = out.io.actions.iter().find_map(|action| match action {
+                Action::Reply(Reply { answer: Answer::Delivery(Delivery::Batch { batch, .. }), .. }) => {
+                    (batch.seq() == 10).then(|| batch.history())
+                }
+                _ => None,
+            });
+            if let Some(history) = history {
+                let mut taken = Taken::default();
+                taken.add(Reading {
+                    id: 1,
+                    run: Run { seqs: 1..11, history },
+                    next: 11,
+                    left_out: Vec::new(),
+                });
+                lane.handle(Input::Request(Request::Taken { consumer: "c".into(), taken: Some(taken) }), out);
+            }
+        })
+    });
+    rig.load(400);
+    rig.wait(millis);
+    rig.world.kill(rig.id("s"));
+    rig.world.request(rig.id("t"), STREAM, Request::Takeover { ticket: 0 });
+    rig.wait(2000);
+    let wait =
+        Wait { taken_by: Some("c".into()), sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
+    ask(&mut rig, "t", wait).0.lacking.is_empty()
+}
+
+#[test]
+fn a_new_writer_checks_a_stopped_consumers_receipt_against_the_log() {
+    assert!(is_taken_after_a_takeover(1000));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a new writer cannot check a run whose last batch has expired")]
+fn a_new_writer_confirms_an_expired_batch_that_a_stopped_consumer_took() {
+    assert!(
+        is_taken_after_a_takeover(70_000),
+        "known bug: a new writer cannot check a run whose last batch has expired"
+    );
 }
