@@ -81,6 +81,5 @@ Dropping it and fetching it again would have been shorter, but would leave a hol
 
 ## Left open
 
-A writer that is cut off with its keepers cannot know of a removal. A version that is signed and then abandoned still gives its new receivers the present key, if they get the file.
 A receiver that only the far side of a fork has added cannot read what the source's side seals under a new key, until the merge. Nor can one that got two new keys there and then restarted.
 No signer had both that key and the receiver's. A holder could pass the key on, but then any rival version, a removed operator's too, would undo a removal.

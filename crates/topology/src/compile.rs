@@ -56,6 +56,9 @@ impl Draft {
         };
         let mut revoked = keys("revoked", &self.revoked)?;
         revoked.extend(previous.iter().flat_map(|previous| &previous.additions.past.revoked));
+        let in_use = |key: &PublicKey| self.nodes.iter().any(|node| node.key.parse() == Ok(*key));
+        let stolen_too = previous.iter().flat_map(|previous| keys_before(previous, &revoked));
+        revoked.extend(Vec::from_iter(stolen_too.filter(|key| !in_use(key))));
         let bursts = links.entries(&self.links, LinkId, |link| {
             Ok(within("burst", link.burst.unwrap_or(1.0), 1.0, u8::MAX.into())?.round() as u8)
         })?;
@@ -254,6 +257,21 @@ fn compile_order(
     };
     let seats = order.runs.iter().map(seat).collect::<Result<_, _>>()?;
     Ok(Some(Founding { writer: order.writer.as_ref().map(id).transpose()?, seats }))
+}
+
+/// The key that a source had before each that is newly `revoked`. Its folder holds both, so a thief of one has the other.
+fn keys_before(previous: &Topology, revoked: &[PublicKey]) -> Vec<PublicKey> {
+    let mut found = Vec::new();
+    for stream in previous.streams.values() {
+        let held = stream.sources.iter().filter_map(|&node| Some((node, previous.key(node)?)));
+        let mut last = BTreeMap::new();
+        for (node, key) in stream.former_keys.iter().copied().chain(held) {
+            found.extend(
+                last.insert(node, key).filter(|_| revoked.contains(&key) && !previous.is_revoked(key)),
+            );
+        }
+    }
+    found
 }
 
 /// Keepers still hold batches that a source signed with the key that it has just given up.

@@ -72,8 +72,16 @@ impl Topology {
         (ancestors.first()?.0 <= earlier.version).then(|| ancestors.contains(&earlier.as_ancestor()))
     }
 
-    /// A stand-in for this version to sign the next on, which then gets a number above `version` too.
+    /// A stand-in for this version to sign the next on, which then gets a number above `version` too. Those between are
+    /// abandoned.
     pub fn skipping_to(&self, version: u64) -> Self {
+        let mut base = self.numbered(version);
+        base.abandon_keys_of(self.version + 1..=version);
+        base
+    }
+
+    /// A stand-in for this version, whose number is at least `version`.
+    fn numbered(&self, version: u64) -> Self {
         let mut base = Self { version: self.version.max(version), ..self.clone() };
         base.additions.past.ancestors.extend((version > self.version).then(|| self.as_ancestor()));
         base
@@ -82,7 +90,7 @@ impl Topology {
     /// A stand-in for both sides of a fork. What is signed on it descends from either. It lacks the nodes, links
     /// and streams whose ids the other side has deleted or given to something else, so those get new ones.
     pub fn merged_with(&self, other: &Self) -> Self {
-        let (mut base, unused) = (self.skipping_to(other.version), other.unused);
+        let (mut base, unused) = (self.numbered(other.version), other.unused);
         base.nodes
             .retain(|id, node| !other.has_given_out(*id) || has(&other.nodes, id, &node.name, |it| &it.name));
         base.links.retain(|id, link| *id >= unused.1 || has(&other.links, id, &link.name, |it| &it.name));

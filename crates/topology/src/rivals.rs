@@ -38,11 +38,13 @@ impl Topology {
         &theirs.filter(|&(.., key)| !is_revoked(key)).collect::<RivalKeys>() - &self.offices().collect()
     }
 
-    /// Whether a `rival` shows that what a source writes would be lost to its side, or take numbers that are in use there.
+    /// Whether a `rival` shows that what a source writes would be lost to its side, take numbers that are in use there, or be
+    /// read by somebody whom it has shut out.
     pub fn is_overruled(&self, source: NodeId, rival: &Self) -> bool {
         self.streams.iter().filter(|(_, own)| own.sources.contains(&source)).any(|(&id, own)| {
             let is_overtaken = rival.stream_named(&own.name) == Some(id) && rival.streams[&id].era > own.era;
             is_overtaken
+                || self.leaks_by(id, rival)
                 || self.shares_era_with_another_order(id, rival)
                 || self.key(source).is_some_and(|key| rival.is_revoked(key))
         })

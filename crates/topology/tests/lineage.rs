@@ -295,3 +295,19 @@ fn two_orders_for_one_era_are_a_fork_that_stops_both_writers_and_whose_merge_lea
     let id = merged.stream_named("north").unwrap();
     assert!(merged.streams[&id].era == 10 && merged.founding(id).is_some());
 }
+
+#[test]
+fn revoking_a_sources_key_revokes_the_one_that_lay_beside_it() {
+    let with_key = |name| {
+        let mut sample = sample();
+        sample.draft.nodes[0].key = key(name).to_string();
+        sample
+    };
+    let rotated = with_key("third").after(&with_key("second").after(&sample().mesh()));
+    let mut stolen = with_key("fourth");
+    stolen.draft.revoked.push(key("third").to_string());
+    let revoked = stolen.after(&rotated);
+    assert_eq!(["north", "second", "third"].map(|name| revoked.is_revoked(key(name))), [false, true, true]);
+    assert_eq!(revoked.descends_from(&rotated), Ok(()));
+    assert!(stolen.after(&revoked).says_the_same_as(&revoked));
+}

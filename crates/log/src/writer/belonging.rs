@@ -59,8 +59,8 @@ impl Writer {
     pub(super) fn dismissal(&self) -> Option<String> {
         let mesh = &self.group.mesh;
         if self.belonging.overruled_under >= mesh.version {
-            let cause = "the topology has forked, and the other side has restarted this log or revoked this source's key. Sign \
-                         a version with `--merge`, and apply it";
+            let cause = "the topology has forked, and the other side has restarted this log or revoked this source's key, or has \
+                         shut a reader out of the sealed stream. Sign a version with `--merge`, and apply it";
             return Some(cause.into());
         }
         let version = self.belonging.dismissed_by.max(mesh.version);

@@ -17,7 +17,7 @@ use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, KEY, changes, check_source_stays, review, seats::check_quorum_stays};
+use super::{Desk, KEY, changes, check_source_stays, review, seats::check_quorum_stays, shutting_out};
 use crate::connect::TlsArgs;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -113,8 +113,17 @@ impl<'a> Session<'a> {
         changes::renewed(&self.in_force, &next)
             .iter()
             .for_each(|thing| println!("  ! {thing} is added anew"));
+        for stream in shutting_out::undiscarded(&self.in_force, &next) {
+            println!(
+                "  ! stream {stream} still delivers what was committed under the revoked key. To discard that, use \
+                 `rankcast log expire {stream} --before N`"
+            );
+            if !self.args.yes {
+                confirm("Deliver those batches, a thief's too?")?;
+            }
+        }
         if !self.args.yes {
-            confirm()?;
+            confirm("Apply?")?;
             // The question may have stood for long.
             followed(&self.desk, &mut self.node).await?;
         }
@@ -177,7 +186,12 @@ impl<'a> Session<'a> {
         );
         behind.iter().for_each(|node| println!("  {node}"));
         ensure!(!self.args.all, "not yet at {}; apply again to look again", behind.join(", "));
-        Ok(())
+        // Whoever does not wait has not asked how far the version has come.
+        if wait.is_zero() {
+            Ok(())
+        } else {
+            self.check_nodes(|nodes| shutting_out::check_keys_have_changed(nodes, next)).await
+        }
     }
 
     /// A version reaches a node only by a link that the node knows already.
@@ -309,9 +323,9 @@ async fn followed(desk: &Desk, node: &mut Client) -> Result<Mesh> {
     Ok(in_force)
 }
 
-fn confirm() -> Result<()> {
+fn confirm(question: &str) -> Result<()> {
     ensure!(io::stdin().is_terminal(), "nothing was applied: add --yes to apply without being asked");
-    eprint!("Apply? [y/N] ");
+    eprint!("{question} [y/N] ");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     match answer.trim().to_lowercase().as_str() {

@@ -8,6 +8,7 @@ mod history;
 mod import;
 mod order;
 mod seats;
+mod shutting_out;
 mod slips;
 
 use std::{
@@ -150,7 +151,10 @@ impl Desk {
     /// The last signed version, if the file still says the same.
     fn signed_as_written(&self) -> Result<Option<&Mesh>> {
         let next = self.compile(self.signed.as_ref())?;
-        Ok(self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)))
+        Ok(self
+            .signed
+            .as_ref()
+            .filter(|signed| next.says_the_same_as(signed) && !signed.seals_for_former_operator()))
     }
 
     /// The last signed version, if the file still says the same, and no later number has been given up here.
@@ -201,19 +205,34 @@ impl Desk {
         Ok(signed.skipping_to(last))
     }
 
+    /// The folders of `next`'s new nodes that were given a version which it passes over.
+    fn folders_with_abandoned(&self, next: &Mesh) -> Vec<PathBuf> {
+        let Some(base) = self.signed.as_ref().filter(|base| base.version + 1 < next.version) else {
+            return Vec::new();
+        };
+        let new = next.nodes.values().filter(|node| base.node_named(&node.name).is_none());
+        let is_abandoned = |held: Mesh| {
+            held.version > base.version && matches!(self.history.agrees_with(&held), Ok(Some(true)))
+        };
+        let folders = new.map(|node| self.folder.join(&node.name));
+        folders
+            .filter(|node| folder::read_topology(&node.join(folder::TOPOLOGY)).is_ok_and(is_abandoned))
+            .collect()
+    }
+
     /// Keeps the `other` side of a merge, which shows `apply` what the merge gives up on purpose.
     pub fn note_merge(&self, merged: &Mesh, other: &Mesh) -> Result<()> {
         Ok(folder::write_topology(&self.history.other_side_file(merged.version), other)?)
     }
 
     /// Keeps a signed version beside the file, and in the history with the one that it was made from. A node's folder
-    /// beside the file gets it too, if that has no topology yet.
+    /// beside the file gets it too, if that has no topology yet, or one that has been abandoned.
     pub fn save(&self, mesh: &Mesh) -> Result<()> {
         self.signed.iter().chain([mesh]).try_for_each(|version| self.history.keep(version))?;
         let nodes = mesh.nodes.values().map(|node| self.folder.join(&node.name));
         let new =
             nodes.filter(|node| node.join(folder::KEY).exists() && !node.join(folder::TOPOLOGY).exists());
-        let new = Vec::from_iter(new);
+        let new = Vec::from_iter(new.chain(self.folders_with_abandoned(mesh)));
         let write = |to: &PathBuf| Ok(folder::write_topology(&to.join(folder::TOPOLOGY), mesh)?);
         write(&self.folder)?;
         let (own, sharing) = new.split_at(if new.len() > MOST_COPIES { 1 } else { new.len() });

@@ -13,7 +13,7 @@ fn a_revoked_sources_batches_are_delivered_until_operators_expire_them() {
     grid.ok("keygen node source-1");
     grid.edit("topology.toml", &old, &key("keygen show source-1"));
     grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{old}']"));
-    grid.ok("topology apply --yes --wait 0s");
+    assert!(grid.ok("topology apply --yes --wait 0s").contains("still delivers what was committed"));
     eventually("the version to spread", || grid.ok("status receiver-2").contains("topology version 2"));
     grid.ok("takeover standby-1");
     grid.publish("later");

@@ -107,3 +107,15 @@ async fn a_retry_is_recognised_under_whichever_key_it_was_first_sent() {
         assert!(format!("{:?}", offer_again(&grid, id, "other").await).contains("other bytes"));
     }
 }
+
+#[test]
+fn apply_fails_while_a_writer_and_its_keepers_may_go_on_under_the_earlier_key() {
+    let mut grid = Grid::running();
+    seal(&grid);
+    grid.kill("source-1 keeper-1 keeper-2");
+    let [old, new] = ["show", "rotate"].map(|verb| grid.ok(&format!("keygen {verb} receiver-2")));
+    grid.edit("topology.toml", old.trim(), new.trim());
+    grid.fails("topology apply --yes --wait 1s", "under its earlier key");
+    grid.start("source-1 keeper-1 keeper-2");
+    grid.ok(APPLY);
+}

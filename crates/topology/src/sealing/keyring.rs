@@ -65,6 +65,10 @@ impl Keyring {
             && (earlier.ids().all(|id| id != self.id) || earlier.copies().iter().all(stays))
     }
 
+    pub fn holders(&self) -> usize {
+        self.copies().len()
+    }
+
     fn copies(&self) -> &[[u8; COPY_BYTES]] {
         self.copies.as_chunks().0
     }

@@ -6,13 +6,13 @@ mod keyring;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 pub use cipher::{KeyId, MessageKey, StreamKey, Tag};
 use keyring::Keyring;
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, SecretKey, StreamId, Topology, encode};
+use crate::{Node, PublicKey, SecretKey, StreamId, Topology, encode};
 
 /// The most receivers of sealed streams, counting each once for each stream. Their copies take 2.6 MB, which is a third
 /// of the largest message.
@@ -30,6 +30,9 @@ pub struct Sealing {
     payloads: Vec<Keyring>,
     /// The keys of fingerprints. No receiver holds these, so they outlast its removal.
     fingerprints: Vec<Keyring>,
+    /// The versions that were signed and then given up. Nothing shows whom they gave the keys to.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    abandoned: BTreeSet<u64>,
 }
 
 /// The keys that one node has for a stream, the latest first. It has none for a stream that was never sealed.
@@ -79,11 +82,50 @@ impl Topology {
         self.sealings_in(other).into_iter().any(|(id, theirs)| !ids(theirs).is_subset(&own(id)))
     }
 
+    /// Whether a stream's present key is wrapped for a signer who is no longer an operator, as release 0.5.0 left it.
+    pub fn seals_for_former_operator(&self) -> bool {
+        let mut sealed = self.extensions.sealing.iter().filter(|_| !self.operators.contains(&self.signer));
+        sealed.any(|(&id, it)| it.payloads.iter().any(|ring| ring.holders() > self.key_holders(id)[0].len()))
+    }
+
+    /// Whether a `rival` version has shut somebody out who could read what is sent under this one.
+    pub(crate) fn leaks_by(&self, id: StreamId, rival: &Self) -> bool {
+        if !self.sealings_in(rival).iter().any(|&(shared, theirs)| shared == id && theirs.on) {
+            return false;
+        }
+        let Some(own) = self.extensions.sealing.get(&id).filter(|own| own.on) else {
+            return rival.version >= self.version && rival.sealed_since(id) > self.sealed_since(id);
+        };
+        let names = BTreeSet::from_iter(rival.receivers(id).map(|node| rival.node_name(node).to_lowercase()));
+        let ([readers, _], [theirs, _]) = (self.key_holders(id), rival.key_holders(id));
+        let is_removed = |node| {
+            let Node { name, key, .. } = &self.nodes[&node];
+            // Where the rival has another node under this id, each side has added one.
+            let was_known = rival.nodes.get(&node).map_or(rival.has_given_out(node), |it| it.name == *name);
+            was_known && !names.contains(&name.to_lowercase()) && !theirs.contains(key)
+        };
+        !own.abandoned.contains(&rival.version)
+            && (readers.into_iter().any(|key| rival.is_revoked(key)) || self.receivers(id).any(is_removed))
+    }
+
+    /// Those who hold a stream's payload keys, and those who hold its keys of fingerprints.
+    fn key_holders(&self, id: StreamId) -> [BTreeSet<PublicKey>; 2] {
+        let sources = self.streams[&id].sources.iter().filter_map(|&node| self.key(node));
+        let writers = BTreeSet::from_iter(sources.chain(self.operators.clone()));
+        [&writers | &self.receivers(id).filter_map(|node| self.key(node)).collect(), writers]
+    }
+
+    /// Has the next version change every stream's keys, as these versions were given up.
+    pub(crate) fn abandon_keys_of(&mut self, versions: RangeInclusive<u64>) {
+        self.extensions.sealing.values_mut().for_each(|sealing| sealing.abandoned.extend(versions.clone()));
+    }
+
     /// Adds the keyrings of the `other` side of a fork.
     pub(crate) fn add_keyrings_of(&mut self, other: &Self) {
         for (id, theirs) in self.sealings_in(other) {
             let own = self.extensions.sealing.entry(id).or_default();
             own.since = own.since.max(theirs.since);
+            own.abandoned.extend(&theirs.abandoned);
             own.payloads.extend_from_slice(&theirs.payloads);
             own.fingerprints.extend_from_slice(&theirs.fingerprints);
         }
@@ -134,14 +176,19 @@ pub(crate) fn sign(topology: &mut Topology, operator: &SecretKey) -> Result<(), 
         // Like the nonce of an Ed25519 signature, a new key comes from the signer's secret and all that it signs.
         let mut secret = blake3::Hasher::new_derive_key("rankcast stream key 1");
         secret.update(operator.seed()).update(&encode(topology));
-        let sources = topology.streams[&id].sources.iter().filter_map(|&node| topology.key(node));
-        let writers = BTreeSet::from_iter(sources.chain(topology.operators.clone()).chain([topology.signer]));
-        let readers = &writers | &topology.receivers(id).filter_map(|node| topology.key(node)).collect();
+        if !topology.operators.contains(&topology.signer) {
+            // This version shuts its own signer out, whose key must then not lead to the new one.
+            let mut noise = [0; 32];
+            aws_lc_rs::rand::fill(&mut noise).map_err(|_| "this machine gives no random numbers")?;
+            secret.update(&noise);
+        }
+        let [readers, writers] = topology.key_holders(id);
+        let may_stay = !sealing.abandoned.contains(&(topology.version - 1));
         for (kind, rings, holders) in
             [(0, &mut sealing.payloads, readers), (1, &mut sealing.fingerprints, writers)]
         {
             let fresh = StreamKey::new(secret.clone().update(&[id.0, kind]).finalize().into());
-            let ring = next_ring(rings, &holders, fresh, operator).ok_or_else(|| {
+            let ring = next_ring(rings, &holders, (fresh, may_stay), operator).ok_or_else(|| {
                 let name = topology.stream_name(id);
                 format!("this key cannot open sealed stream {name}; sign with one that is an operator's on both sides")
             })?;
@@ -159,14 +206,14 @@ pub(crate) fn sign(topology: &mut Topology, operator: &SecretKey) -> Result<(), 
 fn next_ring(
     earlier: &[Keyring],
     holders: &BTreeSet<PublicKey>,
-    fresh: StreamKey,
+    (fresh, may_stay): (StreamKey, bool),
     operator: &SecretKey,
 ) -> Option<Keyring> {
     let mut keys = Vec::new();
     for key in earlier.iter().filter_map(|ring| ring.open(operator)).flatten() {
         keys.extend(Some(key).filter(|key| !keys.contains(key)));
     }
-    let choices = keys.split_first().into_iter().chain([(&fresh, &keys[..])]);
+    let choices = keys.split_first().filter(|_| may_stay).into_iter().chain([(&fresh, &keys[..])]);
     choices
         .map(|(&present, former)| Keyring::new(present, former, holders))
         .find(|ring| earlier.iter().all(|earlier| ring.follows(earlier)))

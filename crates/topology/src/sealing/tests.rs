@@ -62,9 +62,48 @@ fn neither_side_of_a_fork_loses_the_others_key_and_a_merge_shuts_out_whom_either
 }
 
 #[test]
-fn an_operator_who_hands_over_is_shut_out_by_the_next_version() {
+fn an_operator_who_hands_over_is_shut_out_at_once() {
     let (first, mut handed) = (sample(&["x"]).mesh(), sample(&["x"]));
     handed.draft.operators = vec![Sample::key("next").public().to_string()];
-    let third = handed.draft.sign(Some(&handed.after(&first)), &Sample::key("next")).unwrap();
-    assert_eq!((keys(&third, "operator").payloads.len(), keys(&third, "x").payloads.len()), (0, 2));
+    let second = handed.after(&first);
+    let third = handed.draft.sign(Some(&second), &Sample::key("next")).unwrap();
+    for mesh in [&second, &third] {
+        assert_eq!((keys(mesh, "operator").payloads.len(), keys(mesh, "x").payloads.len()), (0, 2));
+        assert!(!mesh.seals_for_former_operator());
+    }
+    // A thief of the old key cannot find the new one by signing the same version again.
+    assert_ne!(keys(&handed.after(&first), "x").payloads, keys(&second, "x").payloads);
+    handed.draft.operators.push(Sample::key("operator").public().to_string());
+    let both = handed.after(&first);
+    let as_released = Topology { operators: second.operators.clone(), ..Topology::clone(&both) };
+    assert!(as_released.seals_for_former_operator());
+}
+
+#[test]
+fn a_receiver_that_only_an_abandoned_version_lists_lacks_the_next_versions_key() {
+    let first = sample(&["x"]).mesh();
+    let abandoned = sample(&["x", "stranger"]).after(&first);
+    let next = sample(&["x"]).draft.sign(Some(&first.skipping_to(2)), &Sample::key("operator")).unwrap();
+    assert!(!keys(&abandoned, "stranger").has(keys(&next, "x").payloads[0].0));
+    assert!(sample(&["x"]).after(&next).says_the_same_as(&next));
+}
+
+#[test]
+fn a_source_stops_for_a_rival_that_shuts_a_reader_out_and_for_no_other() {
+    let first = sample(&["x", "y"]).mesh();
+    let (own, source) = (sample(&["x", "y", "new"]).after(&first), first.node_named("s").unwrap());
+    let mut rekeyed = sample(&["x", "y"]);
+    rekeyed.draft.nodes.last_mut().unwrap().key = Sample::key("other").public().to_string();
+    let mut revoked = rekeyed.clone();
+    revoked.draft.revoked.push(Sample::key("y").public().to_string());
+    let rivals = [sample(&["x"]), revoked, rekeyed, sample(&["x", "y", "z"]), sample(&["x", "y"])]
+        .map(|it| it.after(&first));
+    assert_eq!(
+        rivals.each_ref().map(|rival| own.is_overruled(source, rival)),
+        [true, true, false, false, false]
+    );
+    // A removal that was signed by mistake and given up halts nothing.
+    let mended =
+        sample(&["x", "y"]).draft.sign(Some(&first.skipping_to(2)), &Sample::key("operator")).unwrap();
+    assert!(!mended.is_overruled(source, &rivals[0]));
 }
