@@ -48,6 +48,9 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// As `watched`, it marks a clock whose first epoch was a writer's of release 0.4.0. No stamp is this early.
+    pub(crate) const INHERITED: Time = Time(1);
+
     fn width(&self) -> Duration {
         self.most.since(self.least)
     }
@@ -297,8 +300,15 @@ impl Clock {
     }
 
     /// Settles on a clock, if it has heard enough of so many `keepers`. A majority that remembers one has the latest
-    /// writer's. Failing that any keeper may be the last who does, so it waits for all while it is `patient`.
-    pub fn settle(&mut self, keepers: usize, patient: bool, out: &mut Outbox) -> bool {
+    /// writer's. Failing that any keeper may be the last who does, so it waits for all while it is `patient`. If nobody
+    /// does, it starts the one that is `inherited`, or else a new one.
+    pub fn settle(
+        &mut self,
+        keepers: usize,
+        patient: bool,
+        inherited: Option<Bounds>,
+        out: &mut Outbox,
+    ) -> bool {
         let Duty::Seeks { epoch, ref remembers, .. } = self.duty else { return false };
         let (heard, sure) = (remembers.len(), remembers.values().filter(|&&it| it).count());
         if !(2 * sure > keepers || heard >= keepers || (2 * heard > keepers && !patient)) {
@@ -306,8 +316,15 @@ impl Clock {
         }
         let known = self.bounds(out.now).unwrap_or_else(|| {
             let shown = out.now + Duration::from_micros((out.entropy.draw() % ORIGINS) as u64);
-            self.watched = self.trips.keys().map(|&link| (link, (epoch, Time(0)))).collect();
-            Bounds { since: epoch, epoch, least: shown, most: shown, watched: Time(0) }
+            let new = inherited.unwrap_or(Bounds {
+                since: epoch,
+                epoch,
+                least: shown,
+                most: shown,
+                watched: Time(0),
+            });
+            self.watched = self.trips.keys().map(|&link| (link, (new.since, new.watched))).collect();
+            new
         });
         let mut clock = StreamClock { since: known.since, epoch, ahead: 0 };
         clock.set(known.most, out.now);

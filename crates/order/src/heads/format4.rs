@@ -5,13 +5,16 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{DRIFT, Epoch, Outbox, Time};
+use rankcast_wire::{DRIFT, Epoch, Outbox, StreamClock, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Bounds, Head, LEAST_STOP, Reading};
 
 /// Every receiver that hears heartbeats has a nonce answered within this long.
 const ROUND: Duration = Duration::from_millis(1500);
+
+/// The stops that a full list of release 0.4.0 has.
+const MAX_STOPS: usize = 4;
 
 /// A reading of a clock that outlasts writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,12 +45,28 @@ pub(super) fn write(Bounds { since, epoch, least, most, watched }: Bounds, head:
     head.stops = unwatched.into_iter().chain([Stop { before: Time::NEVER, lost: width }]).collect();
 }
 
-/// Stamps that a source or a keeper of release 0.4.0 took are of several clocks, and give no bounds.
 pub(super) fn read(head: &Head) -> Option<Bounds> {
+    read_stamps(head).or_else(|| read_own_clock(head))
+}
+
+/// A writer of release 0.4.0 goes by its machine's clock, and lists where its keepers saw that stand still. So it is a
+/// stream clock that lasts one epoch, and is watched since its last stop.
+fn read_own_clock(head: &Head) -> Option<Bounds> {
+    let Reading { epoch, time } = head.clock?;
+    let (stops, unseen) = head.stops.split_at(head.stops.iter().position(|stop| stop.before == Time::NEVER)?);
+    let watched = stops.iter().map(|stop| stop.before).max().unwrap_or(Time(0));
+    Some(Bounds { since: epoch, epoch, least: time, most: time + unseen[0].lost, watched })
+}
+
+/// Stamps that a source or a keeper of release 0.4.0 took are of several clocks, and give no bounds.
+fn read_stamps(head: &Head) -> Option<Bounds> {
     let [first, latest] = head.stamps[..] else { return None };
     let width = if first.within_us == u32::MAX { u64::MAX } else { first.within_us.into() };
-    let watched =
-        head.stops.iter().find(|stop| stop.lost == Duration::MAX).map_or(Time(0), |stop| stop.before);
+    let watched = match head.stops.iter().find(|stop| stop.lost == Duration::MAX) {
+        // A handover has rewritten the list.
+        Some(_) if head.stops.len() == MAX_STOPS => Bounds::INHERITED,
+        stop => stop.map_or(Time(0), |stop| stop.before),
+    };
     let (least, most) = (Time(first.time.0.saturating_sub(width)), first.time);
     (first == Stamp { run: first.run, ..latest }).then_some(Bounds {
         since: first.run,
@@ -80,9 +99,14 @@ impl Handover {
         (elapsed.abs_diff(by_wall) < LEAST_STOP + elapsed / DRIFT).then_some(Self { epoch, began: None })
     }
 
-    /// This source has a stream clock.
-    pub fn begin(&mut self, now: Time) {
-        self.began.get_or_insert(now);
+    /// A stream clock that goes on from the earlier writer's, and so dates its batches too.
+    pub fn clock(&self, now: Time) -> Bounds {
+        Bounds { since: self.epoch, epoch: self.epoch, least: now, most: now, watched: Bounds::INHERITED }
+    }
+
+    /// This source has a stream clock. One that began before the earlier writer needs no handing over.
+    pub fn begin(self, clock: StreamClock, now: Time) -> Option<Self> {
+        (clock.since >= self.epoch).then_some(Self { began: self.began.or(Some(now)), ..self })
     }
 
     pub fn ends(&self) -> Option<Time> {
@@ -95,7 +119,7 @@ impl Handover {
             head.clock = Some(Reading { epoch: self.epoch, time: polled });
             // That writer's stops are forgotten here, so a receiver that it never told must give no age. One that it
             // did tell keeps what it knows only if the list is full.
-            head.stops = vec![Stop { before: polled, lost: Duration::MAX }; 4];
+            head.stops = vec![Stop { before: polled, lost: Duration::MAX }; MAX_STOPS];
         }
     }
 }
