@@ -129,10 +129,15 @@ fn tcp_ports(config: &Config) -> impl Iterator<Item = Finding> {
         ("[api.tls]", api.map(|tls| tls.listen)),
         ("[console]", console.map(|console| console.listen)),
     ];
-    ports.into_iter().filter_map(|(purpose, address)| {
+    // Each stays bound, as in a running node, so that two on one port are found.
+    let mut bound = Vec::new();
+    ports.into_iter().filter_map(move |(purpose, address)| {
         let address = address?;
         Some(match TcpListener::bind(address).map_err(Error::listen(address, purpose.into())) {
-            Ok(_) => finding(Verdict::Good, purpose, format!("{address} is free")),
+            Ok(listener) => {
+                bound.push(listener);
+                finding(Verdict::Good, purpose, format!("{address} is free"))
+            }
             Err(error) => finding(Verdict::Fault, purpose, error),
         })
     })

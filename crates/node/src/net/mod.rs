@@ -47,6 +47,8 @@ pub(crate) struct Net {
     shaper: Option<Box<MakeShaper>>,
     /// Those of the topology's links.
     outlets: Vec<(LinkId, Arc<Outlet>)>,
+    /// Whether a link of an earlier version is open.
+    has_former_link: bool,
     upkeep: upkeep::Upkeep,
     /// Why a link could not be opened, until that has been told.
     failure: Option<Error>,
@@ -70,6 +72,7 @@ impl Net {
             known: fs::read(folder.path.join(folder::KNOWN_LINKS)).unwrap_or_default().into(),
             shaper,
             outlets: Vec::new(),
+            has_former_link: false,
             upkeep: upkeep::Upkeep::new(folder),
             failure: None,
         };
@@ -79,8 +82,11 @@ impl Net {
 
     /// Whether the node can start with the links that have been opened.
     pub(crate) fn check_start(&mut self) -> Result<(), Error> {
-        // A missing address is tried again, and the other links carry the traffic meanwhile.
-        let fatal = self.failure.take_if(|error| !error.is_missing_address() || self.outlets.is_empty());
+        // A missing address is tried again, and the other links carry the traffic meanwhile. A former link can bring the
+        // version that corrects any wrong address.
+        let fatal = self.failure.take_if(|error| {
+            !self.has_former_link && (!error.is_missing_address() || self.outlets.is_empty())
+        });
         self.report_failure();
         fatal.map_or(Ok(()), Err)
     }
@@ -126,6 +132,7 @@ impl Net {
             Report::Beat(links) => self.keep_up(links),
             Report::Rewired { open, known } => {
                 self.shared.sockets.keep_for(open.iter().map(|&(_, it)| it.clone()).collect(), &self.shared);
+                self.has_former_link = open.iter().any(|&(slot, _)| is_former(slot));
                 let current = open.into_iter().filter(|&(slot, _)| !is_former(slot));
                 self.outlets = current.map(|(link, outlet)| (link, outlet.clone())).collect();
                 if known != self.known {
