@@ -6,6 +6,7 @@
 
 **Fix.** A receiver delivers nothing below `expire_before` from the moment that it has the version, and tells each subscription, so that clients drop what they have read ahead. The gap waits for the log's signed head.
 An order that the log has carried out stands, even if a later version leaves it out. One that the log refuses, as it lies beyond the end, only holds batches back until it is withdrawn. That is why the store is not cleared.
+An order from beyond a fork counts once the log has carried it out.
 
 **Tests.** In `crates/sim/tests/mesh/revoking.rs`: `batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_store`, and the one after it.
 

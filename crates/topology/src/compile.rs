@@ -128,6 +128,7 @@ impl Draft {
                     seconds: stream.keep_s,
                     megabytes: stream.keep_mb,
                     expire_before: stream.expire_before,
+                    rivals_expire_before: 0,
                 })
             },
         )?;

@@ -29,6 +29,9 @@ pub struct Keeping {
     pub megabytes: Option<u32>,
     /// `expire_before`.
     pub expire_before: Option<u64>,
+    /// The highest `expire_before` beyond a fork. See [`Mesh::with_rival_keys`](crate::Mesh::with_rival_keys).
+    #[serde(skip)]
+    pub rivals_expire_before: u64,
 }
 
 impl Keeping {

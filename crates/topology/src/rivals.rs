@@ -50,6 +50,20 @@ impl Topology {
         })
     }
 
+    /// The streams in which a `rival` expires more batches than this version does, each with its `expire_before`.
+    pub fn expired_by(&self, rival: &Self) -> Vec<(StreamId, u64)> {
+        let shared = self.streams.iter().filter(|&(&id, own)| rival.stream_named(&own.name) == Some(id));
+        shared
+            .map(|(&id, _)| (id, rival.expire_before(id)))
+            .filter(|&(id, before)| before > self.expire_before(id))
+            .collect()
+    }
+
+    /// The highest `expire_before` of a stream beyond a fork, where that is above this version's own.
+    pub fn rivals_expire_before(&self, stream: StreamId) -> u64 {
+        self.extensions.keeping.get(&stream).map_or(0, |keeping| keeping.rivals_expire_before)
+    }
+
     /// The keys under which a node holds an office, here or beyond a fork. The likeliest comes first.
     pub fn keys_in(&self, office: Office, stream: StreamId, node: NodeId) -> impl Iterator<Item = PublicKey> {
         let (present, former) = match office {
@@ -84,6 +98,11 @@ impl Mesh {
             for rival in rivals {
                 topology.add_keyrings_of(rival);
                 topology.doubt_ids_of(rival);
+                for (id, before) in self.expired_by(rival) {
+                    let highest =
+                        &mut topology.extensions.keeping.entry(id).or_default().rivals_expire_before;
+                    *highest = before.max(*highest);
+                }
             }
         };
         Self::new(self.derive(add).expect("a topology in force decodes"))

@@ -139,6 +139,20 @@ impl Known {
     /// What should be open now. A former link with the addresses of another shares its slot, and so never blocks it.
     pub fn plan(&mut self, now: Time) -> Plan {
         let present = Terms::all(&self.mesh, self.node);
+        // A neighbour with an old disk finds this node's new address by searching, and then asks for the link's old id.
+        for former in self
+            .former
+            .iter_mut()
+            .filter(|it| it.closes <= now && present.iter().all(|terms| terms.near != it.near))
+        {
+            if let Some(successor) =
+                present.iter().find(|it| it.far == former.far.address && it.link != former.id)
+            {
+                former.near = successor.near;
+                let own = former.link.ends.iter_mut().filter(|end| end.node == self.node);
+                own.for_each(|end| end.address = successor.near);
+            }
+        }
         // Nothing listens at an address that the node has left.
         self.former.retain(|former| now < former.closes || present.iter().any(|it| it.near == former.near));
         let mut wanted: BTreeMap<_, _> = present.into_iter().map(|terms| (terms.link, terms)).collect();
@@ -182,7 +196,7 @@ impl Known {
     /// Notes that one of the topology's links is up. Nothing else ends a former one, since a version whose links do
     /// not work can be corrected only by the old ones.
     pub fn note_up(&mut self, link: LinkId, now: Time) {
-        self.search.note_up(&self.mesh, self.node, link);
+        self.search.note_up(link);
         for former in self.former.iter_mut().filter(|it| now + it.grace() < it.closes) {
             let leads_there =
                 self.mesh.neighbour(self.node, link).is_some_and(|it| it.node == former.far.node);

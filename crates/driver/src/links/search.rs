@@ -1,16 +1,16 @@
 //! Looks for a neighbour at an address that this node's topology does not list.
 //!
 //! A node with an old version may know only addresses that its neighbours have left. They still call it, from their new
-//! ones. So a node that is cut off tries one of its links at the address that calls. The neighbour's key must answer,
+//! ones. So a node tries one of its links that are down at the address that calls. The neighbour's key must answer,
 //! and the link then carries only `Hello` and topologies.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use rankcast_link::Terms;
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
 use rankcast_wire::Time;
 
-/// How long strays must have come to a node that is cut off, before each try. Links that work are up well within that, and
+/// How long strays must have come to a node with a link down, before each try. Links that work are up well within that, and
 /// whoever forges a sender's address gets a few handshakes sent there in that time at most.
 const CUT_OFF: Duration = Duration::from_secs(3);
 /// A try waits this long, and four round trips more, for the neighbour's `Hello`.
@@ -21,8 +21,10 @@ const TRANSFER: Duration = Duration::from_secs(60);
 /// One node's search, under one version.
 #[derive(Default)]
 pub(super) struct Search {
-    /// The first stray since a link that leads on was last up, or the last try ended.
+    /// The first stray since it last looked for a link to try.
     since: Option<Time>,
+    /// The links that have been up since then. Their far ends may be cut off too, so they rule out no try of the others.
+    up: BTreeSet<LinkId>,
     trial: Option<Trial>,
     /// How many there have been. Each takes the next link.
     tries: usize,
@@ -43,8 +45,8 @@ fn leads_on(mesh: &Mesh, node: NodeId, link: LinkId) -> bool {
 
 impl Search {
     /// One of the topology's links is up.
-    pub fn note_up(&mut self, mesh: &Mesh, node: NodeId, link: LinkId) {
-        self.since.take_if(|_| leads_on(mesh, node, link));
+    pub fn note_up(&mut self, link: LinkId) {
+        self.up.extend(self.since.map(|_| link));
     }
 
     /// Notes a datagram that came by no open link. Returns whether a try begins.
@@ -57,11 +59,10 @@ impl Search {
             return false;
         }
         self.since = None;
-        let links = Vec::from_iter(
-            Terms::all(mesh, node)
-                .into_iter()
-                .filter(|terms| terms.near == near && leads_on(mesh, node, terms.link)),
-        );
+        let up = std::mem::take(&mut self.up);
+        let links = Vec::from_iter(Terms::all(mesh, node).into_iter().filter(|terms| {
+            terms.near == near && !up.contains(&terms.link) && leads_on(mesh, node, terms.link)
+        }));
         if links.is_empty() || mesh.links.values().flat_map(|link| &link.ends).any(|end| end.address == far) {
             return false;
         }
@@ -111,7 +112,7 @@ mod tests {
     fn only_a_node_that_is_cut_off_tries_an_unlisted_address_and_not_again_where_nothing_was_newer() {
         let unlisted = |link: &Terms| SocketAddr::new(link.far.ip(), 9);
         assert!((5..=10).contains(&tries(unlisted, |_, _, _| {}).len()));
-        assert_eq!(tries(unlisted, |search, mesh, it| search.note_up(mesh, it.node, it.link)), [0; 0]);
+        assert_eq!(tries(unlisted, |search, _, it| search.note_up(it.link)), [0; 0]);
         assert_eq!(tries(|link| link.far, |_, _, _| {}), [0; 0]);
         assert_eq!(tries(unlisted, |search, _, _| search.hear(false)), [3]);
         assert_eq!(tries(unlisted, |search, _, _| search.hear(true)), [3]);

@@ -2,6 +2,7 @@
 //! even if they are held.
 
 use bytes::Bytes;
+use rankcast_topology::{StreamId, Topology};
 use rankcast_wire::{Seq, api::Answer, encode};
 
 use super::horizon::Horizon;
@@ -16,12 +17,14 @@ pub(super) struct Cancelled {
 }
 
 impl Cancelled {
-    pub fn update(&mut self, ordered: Seq, horizon: &Horizon) {
-        self.ordered = ordered;
-        if let Some(head) =
-            horizon.expiry().filter(|head| (self.done.0 + 1..=head.extent.oldest).contains(&ordered))
-        {
-            self.done = (ordered, encode(head.signed()));
+    pub fn update(&mut self, topology: &Topology, stream: StreamId, horizon: &Horizon) {
+        self.ordered = topology.expire_before(stream);
+        let Some(head) = horizon.expiry() else { return };
+        // An order from beyond a fork counts only once it is carried out, as the log may be on this side.
+        for order in [self.ordered, topology.rivals_expire_before(stream)] {
+            if (self.done.0 + 1..=head.extent.oldest).contains(&order) {
+                self.done = (order, encode(head.signed()));
+            }
         }
     }
 

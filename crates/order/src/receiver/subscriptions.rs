@@ -318,7 +318,7 @@ impl Subscriptions {
         out: &mut Outbox,
     ) {
         self.opener.begin_round();
-        self.cancelled.update(routes.mesh.expire_before(routes.stream), horizon);
+        self.cancelled.update(&routes.mesh, routes.stream, horizon);
         for cursor in &mut self.cursors {
             cursor.cancel(&self.cancelled, out);
             if cursor.timely {

@@ -35,6 +35,7 @@ impl Rivals {
         let Ok(rival) = current.vouch(signed) else { return };
         let matters = !current.keys_of_rivals(std::slice::from_ref(&rival)).is_empty()
             || current.numbers_receivers_unlike(&rival)
+            || !current.expired_by(&rival).is_empty()
             || current.lacks_stream_keys_of(&rival)
             || self.held.iter().any(|held| !rival.is_rival(held))
             || current

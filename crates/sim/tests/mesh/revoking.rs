@@ -344,6 +344,21 @@ fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_stor
 }
 
 #[test]
+fn batches_that_operators_expire_reach_no_stalled_reader_beyond_a_fork() {
+    let mut grid = Grid::new(Format::Five);
+    grid.world.install(grid.id("x"), Sample::key("x"), grid.sample.after(&grid.mesh));
+    grid.restart(&["x"]);
+    let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
+    grid.world.request(grid.id("x"), STREAM, subscribe);
+    (0..2).for_each(|_| grid.publish("s"));
+    grid.sample.draft.streams[0].expire_before = Some(4);
+    grid.apply();
+    grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 100 });
+    grid.wait(1000);
+    assert_eq!((grid.lost(), grid.got), (vec![2, 3], vec![1, 4]));
+}
+
+#[test]
 fn an_order_to_expire_that_the_log_refuses_costs_no_batch_once_it_is_withdrawn() {
     let mut grid = Grid::new(Format::Five);
     grid.publish("s");

@@ -245,7 +245,6 @@ fn so_it_does_whichever_end_dials_and_though_its_other_relay_is_dead() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an old disk knows neither its relay's address nor its link")]
 fn so_it_does_if_its_link_was_renamed_too() {
     let mut sample = before(1.0);
     let mut rig = Rig::new(&sample);
@@ -257,7 +256,7 @@ fn so_it_does_if_its_link_was_renamed_too() {
     rig.world.kill(rig.id("x"));
     start_with(&mut rig, &first);
     rig.wait(15_000);
-    assert_served(&mut rig, "known bug: an old disk knows neither its relay's address nor its link");
+    assert_served(&mut rig, "an old disk knows neither its relay's address nor its link");
 }
 
 #[test]
@@ -294,14 +293,13 @@ fn after_the_only_upstream_moved(mut sample: Sample, off: &[&str], edit: Edit) -
 }
 
 #[test]
-#[should_panic(expected = "known bug: neither relay searches")]
 fn so_do_two_linked_relays_that_were_off_together() {
     let sample = Sample::new().stream("s", &["a"]).attach("m", Role::Monitor, &["a"]).link("a", "edge");
     let alone = sample.clone().receiver("x", &["edge"]);
     assert_served(&mut after_the_only_upstream_moved(alone, &["edge"], |_| ()), "one relay");
     let linked = sample.link("edge", "far").receiver("x", &["far"]);
     let rig = &mut after_the_only_upstream_moved(linked, &["edge", "far"], |_| ());
-    assert_served(rig, "known bug: neither relay searches");
+    assert_served(rig, "each relay has a link up, to the other");
 }
 
 #[test]
