@@ -23,7 +23,7 @@ const KEEPERS: [usize; 3] = [KEEPER, KEEPER + 1, KEEPER + 2];
 /// A new deployment whose stream has this `keep_s` and `keep_mb`.
 pub fn keeping(seed: u64, seconds: u32, megabytes: Option<u32>) -> World {
     let mut world = World::new(seed, 3);
-    let keeping = Keeping { seconds: Some(seconds), megabytes, expire_before: None };
+    let keeping = Keeping { seconds: Some(seconds), megabytes, ..Keeping::default() };
     world.amend(|topology| _ = topology.extensions.keeping.insert(STREAM, keeping));
     world.run(ms(500));
     world
