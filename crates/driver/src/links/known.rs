@@ -158,6 +158,14 @@ impl Known {
         let mut wanted: BTreeMap<_, _> = present.into_iter().map(|terms| (terms.link, terms)).collect();
         for former in &self.former {
             let Some(terms) = Terms::of(&self.mesh, self.node, former.id, &former.link) else { continue };
+            let is_moved_successor = |other: &&mut Terms| {
+                other.far == terms.far
+                    && other.near != terms.near
+                    && other.link != former.id
+                    && other.former_ids.len() < MAX_FORMER_IDS
+            };
+            let present = wanted.range_mut(..LinkId(FIRST_FORMER_SLOT)).map(|(_, other)| other);
+            present.filter(is_moved_successor).take(1).for_each(|other| other.former_ids.push(former.id));
             match wanted.values_mut().find(|other| (other.near, other.far) == (terms.near, terms.far)) {
                 Some(other) if other.former_ids.len() < MAX_FORMER_IDS => other.former_ids.push(former.id),
                 None if now < former.closes => drop(wanted.insert(former.slot, terms)),

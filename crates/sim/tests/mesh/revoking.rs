@@ -346,11 +346,13 @@ fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_stor
 #[test]
 fn batches_that_operators_expire_reach_no_stalled_reader_beyond_a_fork() {
     let mut grid = Grid::new(Format::Five);
-    grid.world.install(grid.id("x"), Sample::key("x"), grid.sample.after(&grid.mesh));
     grid.restart(&["x"]);
     let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
     grid.world.request(grid.id("x"), STREAM, subscribe);
     (0..2).for_each(|_| grid.publish("s"));
+    // The receiver takes one version 2 just as its relay takes another.
+    let topology = encode(grid.sample.after(&grid.mesh).signed());
+    grid.world.request(grid.id("x"), Lane::Mesh, Request::Apply { ticket: 3, topology });
     grid.sample.draft.streams[0].expire_before = Some(4);
     grid.apply();
     grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 100 });
