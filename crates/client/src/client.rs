@@ -114,6 +114,7 @@ impl Client {
         publisher: proto::Publisher,
         instance: u64,
         batches: impl Stream<Item = Bytes>,
+        mut last: Option<proto::Offer>,
     ) -> Result<(), Error> {
         let (requests, outgoing) = mpsc::channel(1);
         let give = async move {
@@ -127,6 +128,7 @@ impl Client {
                         publisher: publisher.take(),
                         payloads,
                         instance: Some(instance),
+                        last: last.take(),
                     })
                     .await
                     .is_ok();

@@ -92,6 +92,8 @@ pub struct Numbering {
     pub last: u64,
     /// Of all its requests, if the log knows them all.
     pub digest: Option<Digest>,
+    /// Those of request `last`.
+    pub last_terms: crate::RequestTerms,
     /// The latest keys under which a sealed stream has made [fingerprints](crate::request_fingerprint).
     pub digest_keys: [Option<StreamKey>; 2],
     /// No batch that is offered from now on gets a lower number in the stream.

@@ -33,6 +33,10 @@ pub const MAX_BATCH_BYTES: usize = 49_152;
 /// reads at once.
 const MAX_NAMES_BYTES: usize = 750_000;
 
+fn whole_ms(span: Duration) -> u32 {
+    u32::try_from(span.as_millis()).unwrap_or(u32::MAX)
+}
+
 /// What these names take in an offer, at most.
 fn names_bytes(names: &[String]) -> usize {
     names.iter().map(|name| name.len() + 4).sum()
@@ -184,6 +188,29 @@ impl Publisher {
         &self,
         batches: S,
     ) -> impl Future<Output = Result<(), Error>> + use<S> {
+        self.check_sent(batches, None)
+    }
+
+    /// Like [`skip_sent`](Self::skip_sent), and also fails unless the last of them had these addressees and `valid_for`.
+    pub fn skip_sent_to<S: Stream<Item = Bytes>>(
+        &self,
+        to: Option<Vec<String>>,
+        batches: S,
+        valid_for: Option<Duration>,
+    ) -> impl Future<Output = Result<(), Error>> + use<S> {
+        let last = proto::Offer {
+            to: to.unwrap_or_default(),
+            valid_for_ms: valid_for.map(whole_ms),
+            ..Default::default()
+        };
+        self.check_sent(batches, Some(last))
+    }
+
+    fn check_sent<S: Stream<Item = Bytes>>(
+        &self,
+        batches: S,
+        last: Option<proto::Offer>,
+    ) -> impl Future<Output = Result<(), Error>> + use<S> {
         let remembered = check_not_forgotten(self.id(), self.forgotten_below);
         let (source, name) = (self.source.clone(), self.name.clone());
         let (instance, count) = (self.instance, self.last_request);
@@ -192,7 +219,10 @@ impl Publisher {
             if count == 0 {
                 return Ok(());
             }
-            Client::connect(&source).await?.check_sent(name, instance, batches.take(count as usize)).await
+            Client::connect(&source)
+                .await?
+                .check_sent(name, instance, batches.take(count as usize), last)
+                .await
         }
     }
 
@@ -269,7 +299,7 @@ impl Publisher {
         };
         let slot = self.window.reserve(payload.len()).await;
         let request = self.last_request + 1;
-        let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
+        let valid_for_ms = valid_for.map(whole_ms);
         let (outcome, receipt) = oneshot::channel();
         let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {

@@ -358,6 +358,7 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch, keys: &StreamKe
     Answer::LastRequest(Numbering {
         last: register.last(publisher),
         digest: ledger.publishers.get(publisher).map_or(Some(Default::default()), |known| known.digest),
+        last_terms: ledger.publishers.get(publisher).map(|known| known.terms).unwrap_or_default(),
         digest_keys: std::array::from_fn(|at| keys.fingerprints.get(at).copied()),
         next: ledger.next,
         forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),

@@ -177,7 +177,7 @@ async fn open(
     let publisher = publisher.stream(args.stream.clone().unwrap_or_default());
     let publisher = publisher.give_up_after(args.timeout).open().await?;
     if args.resume {
-        skip_sent(&publisher, input).await?;
+        skip_sent(args, &publisher, input).await?;
     }
     let confirming =
         Confirming::open(&args.wait, args.timeout, &publisher).await.context("nothing was sent")?;
@@ -275,12 +275,16 @@ async fn send(
     Ok(())
 }
 
-async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batch>>) -> Result<()> {
+async fn skip_sent(
+    args: &Args,
+    publisher: &Publisher,
+    input: &mut mpsc::Receiver<Result<Batch>>,
+) -> Result<()> {
     let mut read = Ok(());
     let payloads = stream::poll_fn(|context| {
         input.poll_recv(context).map(|batch| Some(batch?.map_err(|error| read = Err(error)).ok()?.payload))
     });
-    let checked = publisher.skip_sent(payloads).await;
+    let checked = publisher.skip_sent_to(Some(args.wait.to.clone()), payloads, args.valid_for).await;
     read.and(checked.map_err(Into::into)).context("cannot resume, and nothing was sent")?;
     if publisher.last_request() > 0 {
         eprintln!("The first {} batches were committed before.", publisher.last_request());

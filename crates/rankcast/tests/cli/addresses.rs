@@ -130,3 +130,14 @@ async fn small_batches_with_long_lists_of_addressees_can_be_sent_together() {
         receipt.await.unwrap();
     }
 }
+
+#[test]
+fn a_job_is_not_resumed_for_other_addressees() {
+    let grid = Grid::running();
+    let job = "publish source-1 --format lines --timeout 50s --id job --resume --to";
+    grid.pipe(&format!("{job} receiver-1"), b"a");
+    let other = grid.run(&format!("{job} receiver-2"), b"a\nb");
+    assert!(!other.status.success() && other.err.contains("other addressees"), "{}", other.err);
+    grid.pipe(&format!("{job} receiver-1"), b"a\nb");
+    grid.delivers("receiver-1", "a b");
+}

@@ -181,3 +181,16 @@ fn a_merge_from_either_side_keeps_the_ids_by_which_a_log_knows_its_members() {
     assert_ne!(grown(first.clone()).after(&deleted).node_named("new-keeper"), west.node_named("new-keeper"));
     assert!(grown(first).after(&west).descends_from(&deleted).is_err());
 }
+
+#[test]
+#[should_panic(expected = "known limit: nothing says whom an expired batch was for")]
+fn a_batch_for_another_that_expires_unread_is_no_gap() {
+    let mut sample = sample(Format::Six);
+    sample.draft.streams[0].keep_s = Some(0);
+    let mut grid = Grid::new(sample.mesh());
+    assert!(grid.is_committed("s", 1, &["y"], None));
+    grid.wait(120);
+    let got = grid.read(grid.id("x"));
+    assert_eq!(got.len(), 1);
+    assert!(got == ["Passed"], "known limit: nothing says whom an expired batch was for");
+}
