@@ -22,7 +22,7 @@ fn upgrade(order: [&str; 3]) {
     grid.publish("first");
     thread::sleep(Duration::from_secs(3));
     let terms = if has_addresses { " --to receiver-1 --wait all" } else { "" };
-    for (sent, role) in (1..).zip([None].into_iter().chain(order.map(Some))) {
+    for (sent, role) in (2..).zip([None].into_iter().chain(order.map(Some))) {
         // The log's nodes restart together, and the others one at a time.
         for nodes in role.into_iter().flat_map(|role| role.split(move |it| it == ' ' && role != LOG)) {
             grid.kill(nodes);
@@ -33,7 +33,7 @@ fn upgrade(order: [&str; 3]) {
             &format!("publish source-1 --standby standby-1 --valid-for 1h --timeout 50s{terms}"),
             b"open",
         );
-        let events = grid.ok(&format!("subscribe receiver-1 --from 2 --format json --count {sent}"));
+        let events = grid.ok(&format!("subscribe receiver-1 --from oldest --format json --count {sent}"));
         assert_eq!(events.matches(r#""stale":false"#).count(), sent, "after {role:?} of {order:?}: {events}");
     }
 }
