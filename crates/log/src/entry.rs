@@ -1,7 +1,7 @@
 //! Entries, and the checksummed frames that hold them. A writer frames an entry once, and keepers
 //! store and pass on those same bytes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_topology::{Signed, Verified};
@@ -127,6 +127,12 @@ impl Entry {
     /// The entry before.
     pub fn previous(&self) -> Position {
         Position { epoch: self.after, index: self.at.index.saturating_sub(1) }
+    }
+
+    /// Its batches' numbers, if it is a flight.
+    pub fn seqs(&self) -> Option<Range<Seq>> {
+        let Body::Flight(signed) = &self.body else { return None };
+        Some(signed.peek().ok()?.seqs())
     }
 
     /// Its charter, if it is one.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rankcast_topology::{Failover, Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
 use rankcast_wire::{
     Counter, Event, Identity, Outbox, Time, Topic,
-    charter::{LogStatus, Roll, Vote},
+    charter::{LogStatus, Majority, Roll, Vote},
     encode,
     moves::{Move, addresses},
 };
@@ -61,6 +61,7 @@ pub fn status(heard: &BTreeMap<NodeId, Vote>) -> LogStatus {
         era: heard.values().map(|vote| era(vote.tip.0)).max().unwrap_or(0),
         charter: Vote::best_charter(heard.values()).map(|charter| (**charter).clone()),
         runs: heard.iter().map(|(&keeper, vote)| (keeper, vote.run.id)).collect(),
+        ..LogStatus::default()
     }
 }
 
@@ -162,6 +163,7 @@ impl Group {
             dropped: seated.copied().filter(is_deleted).collect(),
             era: self.stream.era,
             founders: self.mesh.founding(self.id).map(|founding| founding.seats).unwrap_or_default(),
+            listed: self.stream.keepers.len(),
             charter: charter.cloned(),
             runs: heard.iter().map(|(&keeper, vote)| (keeper, vote.run)).collect(),
         }
@@ -183,9 +185,10 @@ impl Group {
         owner == 0 || first.chain(tags(&self.mesh, self.me, self.key)).any(|own| own == owner)
     }
 
-    /// How many of the listed keepers are a majority. Votes go by the charter instead.
-    pub fn quorum(&self) -> usize {
-        self.stream.keepers.len() / 2 + 1
+    /// Who makes a majority, going by the best of these logs. An order gives up the seats of earlier eras.
+    pub fn majority<'a>(&'a self, logs: impl IntoIterator<Item = &'a Vote>) -> Majority<'a> {
+        let present = logs.into_iter().filter(|vote| era(vote.tip.0) >= self.stream.era);
+        Majority { charter: Vote::best_charter(present).map(|it| &**it), listed: &self.stream.keepers }
     }
 
     /// The other keepers and spares.

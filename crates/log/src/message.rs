@@ -1,9 +1,9 @@
 //! What a stream's sources and keepers say to each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{Signed, Tagged};
+use rankcast_topology::{NodeId, Signed, Tagged, Tail};
 use rankcast_wire::{
     Epoch, FlightHeader, History, Seq, Time,
     charter::{Charter, Run, Vote},
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     epoch::{Fence, Position},
     ledger::{Annex, Ledger, Receipt},
+    receipts::Packed,
     sighting::Sighting,
 };
 
@@ -123,7 +124,7 @@ pub enum Message {
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark, Bequest),
     /// Keeper to source, after each sync or mark, and with news at each beat.
-    Report(Report, Option<News>),
+    Report(Report, Option<News>, Tail<MoreNews>),
     /// Keeper to keeper, at each beat.
     Gossip(Gossip),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
@@ -153,7 +154,9 @@ pub enum Message {
     /// Source to a keeper that doubts its memory.
     Account(Account),
     /// Source to keeper, as a frame: it runs and holds this epoch. Unless it is fit, it asks to be replaced.
-    KeepAlive { epoch: Epoch, is_fit: bool },
+    KeepAlive { epoch: Epoch, is_fit: bool, stands_in_for: Tail<Option<NodeId>> },
+    /// Answers [`Holdings::wants`]: consecutive flights of one epoch follow, maybe none.
+    Kept,
 }
 
 /// A source's request for an epoch.
@@ -168,6 +171,8 @@ pub struct Claim {
     /// Nothing but the keepers' invitations has prompted it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub automatic: bool,
+    /// The claimant reads [`Promise::packed`], as release 0.5.0 does not.
+    pub unpacks: bool,
     pub sightings: Vec<Sighting>,
 }
 
@@ -179,9 +184,9 @@ pub struct Promise {
     pub receipts: Vec<(Seq, Receipt)>,
     pub ledger: Ledger,
     pub annex: Annex,
-    /// The terms of `receipts`. Before release 0.6.0 a promise ends without them.
+    /// Stands for `receipts`, in half the bytes or less, and with their terms.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
-    pub request_terms: Vec<rankcast_wire::RequestTerms>,
+    pub packed: Packed,
 }
 
 /// The small part of a promise.
@@ -213,17 +218,63 @@ pub struct News {
     pub sealed_since: u64,
 }
 
+/// What follows a report's news, where release 0.5.0 does not look.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MoreNews {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<StandIn>,
+    /// See [`Holdings::lost`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<Range<Seq>>,
+    /// How long its last or its present sync has taken, if that is over a beat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_sync: Option<Duration>,
+}
+
+/// Word that an epoch's writer owes its place to failovers alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StandIn {
+    pub epoch: Epoch,
+    /// The source that operators last chose.
+    pub home: NodeId,
+}
+
 /// What a keeper tells its peers.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Gossip {
-    /// None if it has been unable to write since it started.
+    /// Release 0.5.0 gives none while it has been unable to write since it started.
     pub state: Option<State>,
     pub news: News,
     /// Its disk hangs or fails every read.
     pub cannot_serve: bool,
-    /// It holds no batch below this number.
+    /// It has no room for any batch below this number, or they have expired.
     pub floor: Seq,
     pub bequest: Option<Bequest>,
+    /// Release 0.5.0 neither gives nor reads this. Nor is it given where no batch is kept past the retention time.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    pub holdings: Option<Box<Holdings>>,
+}
+
+/// The most runs of numbers in each list of [`Holdings`].
+pub const MAX_RUNS: usize = 128;
+
+/// Which batches a keeper holds from its floor on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// It holds none from this number on, and none of these.
+    pub next: Seq,
+    pub lacks: Vec<Range<Seq>>,
+    /// The bytes that its log may take.
+    pub room: u64,
+    /// The peers that it has long not heard.
+    pub misses: Vec<NodeId>,
+    /// What it lacks, and one of those will have room for if it comes back.
+    pub awaits: Vec<Range<Seq>>,
+    /// What no keeper has a copy of any more, though earlier batches are kept.
+    pub lost: Vec<Range<Seq>>,
+    /// It asks this peer for about so many bytes of the last of these batches.
+    pub wants: Option<(Range<Seq>, u64)>,
 }
 
 /// What a writer knows to be committed and expired.

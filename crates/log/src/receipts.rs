@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use rankcast_wire::{
-    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record, RequestTerms,
+    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record, RequestTerms, Seq,
     api::{Fingerprint, fingerprint},
     batch_hash,
 };
@@ -12,6 +12,8 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
+/// How many of a stream's latest batches a writer knows one by one, whether or not it wrote them.
+pub const REMEMBERED: usize = 16_384;
 const MAX_BATCHES: usize = MAX_FLIGHT_GENERATIONS * MAX_BUNDLE_BATCHES;
 const _: () = assert!(MAX_BATCHES <= u16::MAX as usize);
 
@@ -123,6 +125,35 @@ impl Receipts {
             let terms = self.terms.get(nth).or(self.terms.last()).copied().unwrap_or_default();
             let (publisher, base) = &self.publishers[usize::from(at)];
             Receipt { publisher: &publisher[..], request: base.wrapping_add(past.into()), fingerprint, terms }
+        })
+    }
+}
+
+/// Runs of consecutive batches, newest first. Each has its last number, its receipts and their terms.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Packed(Vec<(Seq, Receipts, Box<[RequestTerms]>)>);
+
+impl Packed {
+    /// Takes batches, newest first.
+    pub fn new<'a>(batches: impl Iterator<Item = (Seq, Receipt<&'a str>)>) -> Self {
+        let batches = Vec::from_iter(batches);
+        let runs = batches
+            .chunk_by(|later, earlier| later.0 == earlier.0 + 1)
+            .flat_map(|run| run.chunks(MAX_BATCHES));
+        let pack = |run: &[(Seq, Receipt<&str>)]| {
+            let mut receipts = Receipts::new(&Vec::from_iter(run.iter().rev().map(|&(_, receipt)| receipt)));
+            let terms = std::mem::take(&mut receipts.terms);
+            (run[0].0, receipts, terms)
+        };
+        Self(runs.map(pack).collect())
+    }
+
+    /// Its batches, newest first.
+    pub fn unpack(self) -> impl Iterator<Item = (Seq, Receipt)> {
+        self.0.into_iter().flat_map(|(last, receipts, terms)| {
+            Vec::from_iter(
+                (0..=last).rev().zip(Receipts { terms, ..receipts }.iter().rev().map(Receipt::owned)),
+            )
         })
     }
 }

@@ -4,6 +4,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use rankcast_topology::{Format, Mesh, Role};
+pub use rankcast_wire::charter::DiskStatus;
 use rankcast_wire::{
     LinkFault,
     charter::{Charter, LogStatus},
@@ -130,6 +131,15 @@ pub struct Log {
     pub seats: Vec<Seats>,
     /// The run of each keeper that it has heard in the last second.
     pub runs: BTreeMap<String, u64>,
+    /// The keepers that a source has heard in that time, and that cannot write.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub read_only: Vec<String>,
+    /// A keeper's own disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk: Option<DiskStatus>,
+    /// A keeper has yet to copy batches past the retention time that a peer holds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copying: bool,
 }
 
 /// A list of the keepers that vote.
@@ -142,7 +152,10 @@ pub struct Seats {
 }
 
 impl Log {
-    pub(crate) fn new(LogStatus { era, charter, runs }: &LogStatus, mesh: &Mesh) -> Self {
+    pub(crate) fn new(
+        LogStatus { era, charter, runs, read_only, disk, is_copying }: &LogStatus,
+        mesh: &Mesh,
+    ) -> Self {
         let seats = charter.iter().flat_map(Charter::lists).map(|seats| Seats {
             need: seats.need,
             runs: seats.runs.iter().map(|(&node, run)| (mesh.node_name(node), run.id)).collect(),
@@ -151,6 +164,9 @@ impl Log {
             era: *era,
             writer: charter.as_ref().map(|charter| mesh.node_name(charter.writer)),
             seats: seats.collect(),
+            read_only: read_only.iter().map(|&node| mesh.node_name(node)).collect(),
+            disk: *disk,
+            copying: *is_copying,
             runs: runs.iter().map(|(&node, &run)| (mesh.node_name(node), run)).collect(),
         }
     }

@@ -17,11 +17,9 @@ pub struct Founding {
     pub seats: BTreeMap<NodeId, Option<u64>>,
 }
 
-impl Founding {
-    /// How many seats are a quorum.
-    pub fn need(&self) -> usize {
-        self.seats.len() / 2 + 1
-    }
+/// How many of so many keepers are a majority.
+pub fn majority_of(keepers: usize) -> usize {
+    keepers / 2 + 1
 }
 
 impl Topology {
@@ -40,6 +38,6 @@ impl Topology {
             .seats
             .iter()
             .filter(|&(&keeper, run)| run.is_none() && self.is_new_keeper(stream, keeper));
-        (new.count() < founding.need()).then_some(founding)
+        (new.count() < majority_of(founding.seats.len())).then_some(founding)
     }
 }

@@ -38,7 +38,7 @@ pub use dismissal::{Dismissal, Dismissed};
 pub use draft::Draft;
 pub use era::Turnover;
 pub use format::{Additions, Extensions, Failover, Format, Past, StreamsPast};
-pub use founding::Founding;
+pub use founding::{Founding, majority_of};
 pub use groups::Directory;
 pub use handover::all_operators;
 pub use identity::{Badge, Identities};

@@ -1,4 +1,5 @@
-//! Who keeps and writes a stream's log, and the one function that says whether some keepers are a quorum.
+//! Who keeps and writes a stream's log, and the two ways in which keepers are counted: a [`Roll`] counts votes, and a
+//! [`Majority`] counts keepers in any run.
 //!
 //! The rules are numbered as in `docs/log.md`.
 
@@ -7,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use rankcast_topology::{NodeId, Stream};
+use rankcast_topology::{NodeId, Stream, majority_of};
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
@@ -36,7 +37,7 @@ pub struct Seats {
 impl Seats {
     /// Seats of which a majority is needed.
     pub fn by_majority(runs: BTreeMap<NodeId, Run>) -> Self {
-        Self { need: runs.len() / 2 + 1, runs }
+        Self { need: majority_of(runs.len()), runs }
     }
 
     /// Whether this run holds a seat.
@@ -97,6 +98,43 @@ impl Vote {
     }
 }
 
+/// Keepers that meet every quorum: `need` of each list of seats, in any run. No other keeper or spare counts.
+/// Until a charter is known, the listed keepers stand for the seats.
+#[derive(Clone, Copy, Debug)]
+pub struct Majority<'a> {
+    /// The latest charter of the present era.
+    pub charter: Option<&'a Charter>,
+    /// The stream's `keepers`.
+    pub listed: &'a [NodeId],
+}
+
+impl Majority<'_> {
+    /// The keepers that count. One may come twice.
+    pub fn keepers(self) -> impl Iterator<Item = NodeId> {
+        let seated = self.charter.into_iter().flat_map(Charter::lists).flat_map(|seats| seats.runs.keys());
+        seated.chain(if self.charter.is_none() { self.listed } else { &[] }).copied()
+    }
+
+    /// Whether those that pass `test` are enough.
+    pub fn passes(self, test: impl Fn(NodeId) -> bool) -> bool {
+        let passes = |keeper: &&NodeId| test(**keeper);
+        match self.charter {
+            Some(charter) => {
+                charter.lists().all(|seats| seats.runs.keys().filter(passes).count() >= seats.need)
+            }
+            None => self.listed.iter().filter(passes).count() >= majority_of(self.listed.len()),
+        }
+    }
+
+    /// The highest value that enough of them have reached.
+    pub fn reached<T: Ord + Copy>(self, value: impl Fn(NodeId) -> Option<T>) -> Option<T> {
+        self.keepers()
+            .filter_map(&value)
+            .filter(|&least| self.passes(|keeper| value(keeper) >= Some(least)))
+            .max()
+    }
+}
+
 /// What a quorum of votes allows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Mandate {
@@ -113,6 +151,8 @@ pub struct Roll {
     pub era: u16,
     /// The keepers that may begin that era, each with the run that an order names.
     pub founders: BTreeMap<NodeId, Option<u64>>,
+    /// How many keepers its topology lists. An era needs a majority of so many, however few its order names.
+    pub listed: usize,
     /// The charter of the best log that it had heard of.
     pub charter: Option<Arc<Charter>>,
     /// The run of each keeper that it had heard.
@@ -157,7 +197,9 @@ impl Roll {
             Some((node, said(node).filter(|run| named.is_none_or(|id| id == run.id))?))
         };
         let runs: BTreeMap<_, _> = self.founders.iter().map(founder).collect::<Option<_>>()?;
-        (!runs.is_empty()).then(|| Mandate::Found(Seats::by_majority(runs)))
+        // The list may have grown since the order, and joiners raise the need only once they have seats.
+        let need = majority_of(runs.len().max(self.listed)).min(runs.len());
+        (need > 0).then_some(Mandate::Found(Seats { need, runs }))
     }
 }
 
@@ -171,6 +213,27 @@ pub struct LogStatus {
     pub charter: Option<Charter>,
     /// The run id of each keeper that it has heard in the last second with a disk that works. A keeper lists its own too.
     pub runs: BTreeMap<NodeId, u64>,
+    /// The keepers that a source has heard in that time, and that cannot write.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub read_only: Vec<NodeId>,
+    /// A keeper's own disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk: Option<DiskStatus>,
+    /// A keeper has yet to copy batches past the retention time that a peer holds.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_copying: bool,
+}
+
+/// How much of the log a keeper's disk can be relied on to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskStatus {
+    /// The keeper is reading it, and cannot say yet.
+    Loading,
+    /// It is the one that the latest charter in its log seats.
+    Seated,
+    /// It is empty, damaged, unreadable or without a seat.
+    Unseated,
 }
 
 #[cfg(test)]
@@ -233,6 +296,28 @@ mod tests {
         let joint = Charter { seats, leaving: Some(charter().seats), ..charter() };
         assert!(!is_quorum(&heard(&[]), &joint, &[SEATED, RESTARTED]));
         assert!(is_quorum(&heard(&[]), &joint, &[SEATED, RESTARTED, SEATED]));
+    }
+
+    #[test]
+    fn an_era_needs_a_majority_of_the_listed_keepers_though_its_order_names_fewer() {
+        let named = runs(&[SEATED; 3]);
+        let roll = Roll {
+            era: 1,
+            founders: named.keys().map(|&node| (node, None)).collect(),
+            listed: 5,
+            ..Roll::default()
+        };
+        let votes = named.iter().map(|(&node, &run)| (node, Vote { run, ..Vote::default() })).collect();
+        assert_eq!(roll.decide(&votes), Some(Mandate::Found(Seats { need: 3, runs: named })));
+    }
+
+    #[test]
+    fn a_majority_counts_the_seats_and_neither_spares_nor_keepers_that_are_only_listed() {
+        let (charter, listed) = (charter(), [0, 1, 2, 3, 4].map(NodeId));
+        let majority = Majority { charter: Some(&charter), listed: &listed };
+        assert!(majority.passes(|node| node.0 < 2) && !majority.passes(|node| node.0 >= 2));
+        assert_eq!(majority.reached(|node| Some(node.0)), Some(1));
+        assert_eq!(Majority { charter: None, ..majority }.reached(|node| Some(node.0)), Some(2));
     }
 
     #[test]

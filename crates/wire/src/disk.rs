@@ -58,6 +58,11 @@ pub fn is_missing(error: &str) -> bool {
     error.starts_with("No such file")
 }
 
+/// Whether an operation's error says that the disk, or the user's share of it, is full.
+pub fn is_full(error: &str) -> bool {
+    error.starts_with("No space left") || error.to_lowercase().contains("quota exceeded")
+}
+
 /// What an operation gave.
 #[derive(Clone, Debug)]
 pub enum Outcome {

@@ -70,7 +70,11 @@ impl Detector {
 
     /// Whether to tell a source so. One that is not heard here could not win, and would keep others from winning.
     pub fn invites(&self, source: NodeId, now: Time) -> bool {
-        self.is_vacant() && self.greeted.get(&source).is_some_and(|&at| now.since(at) < GREETED_FOR)
+        self.is_vacant() && self.hears(source, now)
+    }
+
+    pub fn hears(&self, source: NodeId, now: Time) -> bool {
+        self.greeted.get(&source).is_some_and(|&at| now.since(at) < GREETED_FOR)
     }
 
     /// Whether to grant a standby's own claim. One that crosses the holder's return is granted too: another keeper may

@@ -2,12 +2,10 @@
 //!
 //! - `due`, which the writer moves after the retention time. The batch leaves the index for the archive.
 //! - The keeper's own `floor`, which rises as far as `due` when it needs room. The batch leaves its disk.
-//! - `oldest`, which receivers hear. The writer moves it after `keep_s`, and a keeper once every floor has passed.
+//! - `oldest`, which receivers hear. The writer moves it after `keep_s`, and a keeper once no keeper
+//!   [holds](super::holdings) the batch.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use rankcast_topology::{NodeId, usable_room};
 use rankcast_wire::{Epoch, Outbox, Seq, Time};
@@ -22,22 +20,24 @@ use crate::{
 /// Expired batches are served for this much longer, so that a receiver that is fetching the oldest
 /// does not race their removal for ever.
 const LINGER: Duration = Duration::from_secs(3);
-/// What only a silent peer holds is given up after this long, which covers a restart.
-const ABSENCE: Duration = Duration::from_secs(10);
+/// A disk that was full may have a quota that its free room does not show. So it is refilled only after a wait, which
+/// doubles whenever that has filled it again.
+const LEAST_WAIT: Duration = Duration::from_secs(2);
+const MOST_WAIT: Duration = Duration::from_secs(3600);
 
 /// A keeper's marks beside `oldest`.
 pub struct Retention {
     /// The retention time has passed for all below this number.
     pub due: Seq,
-    /// This keeper lacks all below this number, or is about to.
+    /// All below this number has expired, or this keeper has no room for it.
     pub floor: Seq,
-    /// The same, as each peer last said.
-    pub floors: BTreeMap<NodeId, Seq>,
     /// `floor` at recent beats, and when what is below it goes.
     lingering: VecDeque<(Time, Seq)>,
     /// The rank of its bequest at the last beat.
     aged: Option<(Epoch, Time)>,
-    started: Time,
+    /// When its disk was last full, unless it has been refilled since, and how long it then waits.
+    filled: Option<Time>,
+    wait: Duration,
 }
 
 impl Retention {
@@ -45,13 +45,16 @@ impl Retention {
     pub fn new(oldest: Seq, base: Seq, now: Time) -> Self {
         // A keeper that keeps restarting would otherwise never see the end of a wait.
         let lingering = [(now, oldest)].into();
-        Self {
-            due: oldest.max(base),
-            floor: oldest,
-            floors: BTreeMap::new(),
-            lingering,
-            aged: None,
-            started: now,
+        Self { due: oldest.max(base), floor: oldest, lingering, aged: None, filled: None, wait: LEAST_WAIT }
+    }
+
+    /// Lowers the floor again if the disk has ample room, so that the keeper copies what it let go.
+    fn note_room(&mut self, is_ample: bool, now: Time) {
+        if is_ample && self.filled.is_none_or(|at| now.since(at) >= self.wait) {
+            self.floor = 0;
+            if self.filled.take().is_some() {
+                self.wait = (2 * self.wait).min(MOST_WAIT);
+            }
         }
     }
 
@@ -63,7 +66,7 @@ impl Retention {
 
 impl Replica {
     /// Moves the marks, and forgets what they have passed. It is called at each beat.
-    pub fn expire(&mut self, group: &Group, out: &mut Outbox) {
+    pub fn expire(&mut self, group: &mut Group, out: &mut Outbox) {
         let now = out.now;
         self.age(group, out);
         // An order for numbers that the log has yet to reach is a mistake, and stops the writer.
@@ -74,18 +77,31 @@ impl Replica {
         let keeps = group.mesh.keep(group.id) > group.mesh.retention;
         let due = self.retention.due.max(self.oldest);
         let bound = self.bound(group);
-        let floor = if keeps && !self.store.is_failing() {
-            self.store.archive_up_to(self.store.index().before(due).min(self.commit));
-            self.store.floor_within(bound).max(self.store.floor().unwrap_or(0)).min(due)
+        let shed = self.store.shed.take().inspect(|_| self.retention.filled = Some(now));
+        let floor = if keeps && !self.store.is_full() {
+            if !self.store.is_failing() {
+                let last_due = self.store.index().before(due).min(self.commit);
+                self.store.archive_up_to(last_due);
+                // Only the archive can do without one entry, and an idle stream may be long in moving it there.
+                if self.catch_up.has_damage_in(self.store.index().base().at.index + 1..last_due + 1) {
+                    self.store.end_segment();
+                }
+                self.retention.note_room(self.store.bytes() < bound / 2, now);
+            }
+            self.store.floor_within(bound).max(shed.unwrap_or(0)).min(due)
         } else {
             due
         };
         (self.retention.due, self.retention.floor) = (due, floor.max(self.retention.floor).max(self.oldest));
-        self.oldest = self.oldest.max(if keeps { self.lowest_floor(group, now) } else { due });
+        if keeps {
+            self.take_stock(bound, group, out);
+        } else {
+            (self.oldest, self.stock.own) = (due, None);
+        }
 
         self.retention.lingering.push_back((now + LINGER, self.retention.floor));
         while let Some((_, floor)) = self.retention.lingering.pop_front_if(|(until, _)| *until <= now) {
-            self.store.forget_below(floor, self.commit);
+            self.store.forget_below(floor.min(self.retention.floor), self.commit, out);
         }
         self.store.reclaim(keeps, out);
     }
@@ -105,29 +121,13 @@ impl Replica {
     }
 
     /// The bytes beyond which the floor rises. The log goes on growing for some seconds after that: by what the
-    /// stream sends, for which `keep_mb` allows, or at worst by what it declares, for which the disk must.
+    /// stream sends, for which `keep_mb` allows, or at worst by what it declares. The disk spares a quarter for that.
     fn bound(&self, group: &Group) -> u64 {
         let late = group.stream.late_bytes();
-        let asked = group.mesh.keep_bytes(group.id).saturating_sub(late.min(self.store.indexed_bytes() / 4));
-        let room = self.store.room().map_or(u64::MAX, |room| usable_room(room).saturating_sub(late));
-        asked.min(room)
-    }
-
-    /// The number below which no keeper that can serve holds a batch, or 0 while too few are heard to tell.
-    fn lowest_floor(&self, group: &Group, now: Time) -> Seq {
-        let Retention { floor, floors, started, .. } = &self.retention;
-        let is_recent = |at: Time| now.since(at) < ABSENCE;
-        let mut heard = Vec::from_iter(self.peers.iter().filter(|(_, peer)| is_recent(peer.heard)));
-        let awaits_one = is_recent(*started) && heard.len() < group.peers().count();
-        // One that is behind all that can be copied, as a spare is, will begin an empty archive.
-        let base = self.store.index().base().at;
-        heard.retain(|(_, peer)| peer.state.tip >= base || now.since(peer.heard) >= SILENCE);
-        if awaits_one || heard.len() + 1 < group.quorum() {
-            return 0;
-        }
-        let holders =
-            heard.into_iter().filter(|(node, _)| self.serving.get(node).is_some_and(|&at| is_recent(at)));
-        holders.map(|(node, _)| floors.get(node).copied().unwrap_or(0)).fold(*floor, Seq::min)
+        let growth = late.min(self.store.indexed_bytes() / 4);
+        let asked = group.mesh.keep_bytes(group.id).saturating_sub(growth);
+        let room = self.store.room().map_or(u64::MAX, usable_room);
+        asked.min(room.saturating_sub(late.min(room / 4).max(growth)))
     }
 
     /// Whether a majority is there to serve batches, and one of them has all that this keeper knows to be committed.
@@ -139,7 +139,14 @@ impl Replica {
         let committed = self.peers.values().map(|peer| peer.state.commit).fold(self.marked.0, Ord::max);
         // An order gives up what the others held.
         let is_held = era(committed.epoch) < group.stream.era || tips.iter().any(|&tip| tip >= committed);
-        tips.len() >= group.quorum() && is_held
+        is_held
+            && self
+                .is_majority(group, |keeper| if keeper == group.me { own.is_some() } else { serves(&keeper) })
+    }
+
+    /// Whether the keepers that pass `test` are a majority, under the best charter that it has heard of.
+    fn is_majority(&self, group: &Group, test: impl Fn(NodeId) -> bool) -> bool {
+        group.majority(self.peers.values().map(|peer| &peer.vote).chain([&self.vote()])).passes(test)
     }
 
     /// Whether it cannot write, and its peers are no quorum without it.

@@ -11,18 +11,21 @@ use super::{
 use crate::{
     epoch::{Fence, era},
     group::{Group, SILENCE},
-    message::{Claim, Echo, Mark, Message, Promise, Terms},
+    message::{Claim, Echo, Mark, Message, Promise, StandIn, Terms},
+    receipts::{Packed, REMEMBERED},
     store::Index,
 };
 
-/// How many of the latest batches a new writer is told the numbers of.
-const PROMISED_RECEIPTS: usize = 4096;
+/// How many of the latest batches a new writer of release 0.5.0 is told the numbers of.
+const UNPACKED_RECEIPTS: usize = 4096;
 
 /// A claim that this process has granted.
 #[derive(Clone, Copy)]
 struct Grant {
     fence: Fence,
     claimant: u64,
+    /// See [`Claim::unpacks`].
+    unpacks: bool,
     /// The promise goes once the fence is synced.
     is_promised: bool,
 }
@@ -33,6 +36,8 @@ pub struct Fencing {
     grant: Option<Grant>,
     pub acquaintances: Acquaintances,
     pub detector: Detector,
+    /// The latest that a writer has told it.
+    pub stand_in: Option<StandIn>,
     /// Its answer to the last mark.
     pub echo: Option<Echo>,
     /// When that came.
@@ -48,6 +53,7 @@ impl Fencing {
             grant: None,
             acquaintances: Acquaintances::default(),
             detector: Detector::new(now),
+            stand_in: None,
             echo: None,
             marked: None,
             heard: now,
@@ -105,7 +111,7 @@ impl Replica {
     /// A promise is large, and the claim is repeated until it has come, so a repeat gets no other. If the promise is
     /// lost, the source claims a later epoch.
     pub fn claim(&mut self, source: NodeId, claim: &Claim, group: &Group, now: Time) {
-        let &Claim { epoch, claimant, replaces, automatic, .. } = claim;
+        let &Claim { epoch, claimant, replaces, automatic, unpacks, .. } = claim;
         let (index, fence) = (self.store.index(), Fence { epoch, source: Some(source) });
         // Rule 10: a takeover that was held up on its way undoes no later one.
         let is_late = index.tip().epoch > replaces
@@ -118,7 +124,7 @@ impl Replica {
         if is_new && !is_late && is_wanted && self.is_sound() {
             self.fencing.detector.restart(now);
             (self.fencing.fence, self.fencing.grant) =
-                (fence, Some(Grant { fence, claimant, is_promised: false }));
+                (fence, Some(Grant { fence, claimant, unpacks, is_promised: false }));
         }
         let is_granted =
             self.fencing.grant.is_some_and(|grant| (grant.fence, grant.claimant) == (fence, claimant));
@@ -129,8 +135,10 @@ impl Replica {
     }
 
     /// Takes a source's word that it runs, and holds the epoch of `fence`.
-    pub fn keep_alive(&mut self, fence: Fence, is_fit: bool, now: Time) {
+    pub fn keep_alive(&mut self, fence: Fence, is_fit: bool, stands_in_for: Option<NodeId>, now: Time) {
         if fence == self.fencing.fence {
+            let told = stands_in_for.map(|home| StandIn { epoch: fence.epoch, home });
+            self.fencing.stand_in = self.fencing.stand_in.max(told);
             self.fencing.detector.keep_alive(is_fit, now);
         }
     }
@@ -167,7 +175,7 @@ impl Replica {
         // what is known to be committed.
         let (index, epoch) = (self.store.index(), grant.fence.epoch);
         let upto = if era(index.tip().epoch) < era(epoch) { self.commit } else { index.tip().index };
-        let receipts = index.receipts(upto).take(PROMISED_RECEIPTS);
+        let (plain, packed) = if grant.unpacks { (0, REMEMBERED) } else { (UNPACKED_RECEIPTS, 0) };
         let ledger = index.ledger(upto);
         let terms = Terms {
             epoch,
@@ -178,13 +186,9 @@ impl Replica {
         };
         let promise = Promise {
             terms: Tagged(terms),
-            receipts: receipts.map(|(seq, receipt)| (seq, receipt.owned())).collect(),
+            packed: Packed::new(index.receipts(upto).take(packed)),
+            receipts: index.receipts(upto).take(plain).map(|(seq, receipt)| (seq, receipt.owned())).collect(),
             annex: ledger.annex(),
-            request_terms: index
-                .receipts(upto)
-                .take(PROMISED_RECEIPTS)
-                .map(|(_, receipt)| receipt.terms)
-                .collect(),
             ledger,
         };
         group.send(source, &Message::Promise(promise.into()), out);

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use rankcast_topology::NodeId;
 use rankcast_wire::{
     Outbox, Seq, Topic,
@@ -17,8 +18,9 @@ use crate::{
     entry::{Body, Entry},
     epoch::Position,
     group::Group,
+    message::Message,
     pieces,
-    store::{Place, Span, token},
+    store::{Place, Reading, Span, token},
 };
 
 /// Reads are kept few and small, since each holds its bytes in memory.
@@ -27,19 +29,37 @@ pub const REPAIR_BYTES: u64 = 1 << 20;
 /// How many reads for peers are at the disk together. While a peer copies, commits need this keeper, and
 /// would wait behind a whole answer.
 const COPYING_READS: usize = 2;
+/// As many entries as an archived span has.
+const SUPPLIED_ENTRIES: u64 = 64;
+
+/// Who asks for committed batches by their numbers.
+pub enum Asker {
+    /// The caller of `Keeper::read`, by its ticket.
+    Repair(u64),
+    /// A peer that lacks them, and takes about so many bytes.
+    Refill(NodeId, u64),
+}
 
 /// Whom a read is for.
 pub enum Reader {
-    /// The caller of `Keeper::read`, by its ticket.
-    Repair(u64),
-    /// The same, for these numbers in a span of the archive.
-    Archive(u64, Range<Seq>, Span),
+    Indexed(Asker),
+    /// It `asked` for some of the numbers that are `held` in a span.
+    Archived {
+        asker: Asker,
+        asked: Range<Seq>,
+        held: Range<Seq>,
+        span: Span,
+    },
     /// See [`Replica::read_again`].
     Retry,
     /// See [`Replica::give_up_damage`].
     Recheck(Position),
     /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
-    Peer { peer: NodeId, message: Bytes, label: Option<Position> },
+    Peer {
+        peer: NodeId,
+        message: Bytes,
+        label: Option<Position>,
+    },
 }
 
 /// The reads under way, by token.
@@ -103,21 +123,48 @@ struct Stored {
     payloads: Bytes,
 }
 
+/// The frames of the last flights that are of one epoch, and take about so many bytes.
+fn last_flights(mut stored: Vec<Stored>, mut bytes: u64) -> Vec<Bytes> {
+    stored.retain(|it| matches!(it.entry.body, Body::Flight(_)));
+    let (epoch, mut frames) = (stored.last().map(|it| it.entry.at.epoch), VecDeque::new());
+    while let Some(last) = stored.pop_if(|it| bytes > 0 && Some(it.entry.at.epoch) == epoch) {
+        bytes = bytes.saturating_sub(last.frame.len() as u64);
+        frames.push_front(last.frame);
+    }
+    frames.into()
+}
+
 impl Replica {
     /// Starts reading committed flights. Returns whether there are any.
-    pub fn serve(&mut self, ticket: u64, seqs: Range<Seq>, out: &mut Outbox) -> bool {
+    pub fn serve(&mut self, asker: Asker, seqs: Range<Seq>, out: &mut Outbox) -> bool {
         let index = self.store.index();
         if seqs.is_empty() {
             return false;
         } else if seqs.start < index.base().next {
-            let Some((op, span)) = self.store.archived(seqs.start) else { return false };
-            return self.reads.start(Reader::Archive(ticket, seqs, span), (op, Vec::new()), out);
+            let Some((op, span, held)) = self.store.archived(seqs.start) else { return false };
+            return self.reads.start(
+                Reader::Archived { asker, asked: seqs, held, span },
+                (op, Vec::new()),
+                out,
+            );
         }
         let last = (index.before(seqs.end - 1) + 1).min(self.commit);
         let mut slots = index.after(index.before(seqs.start));
         let first = slots.find(|(_, slot)| !slot.step.receipts.is_empty());
         let span = first.and_then(|(at, _)| self.store.span(at.index - 1, last, REPAIR_BYTES));
-        span.is_some_and(|span| self.reads.start(Reader::Repair(ticket), span, out))
+        span.is_some_and(|span| self.reads.start(Reader::Indexed(asker), span, out))
+    }
+
+    /// Starts reading the last of these batches for a peer.
+    pub fn supply(&mut self, peer: NodeId, seqs: Range<Seq>, bytes: u64, group: &Group, out: &mut Outbox) {
+        let (index, last) = (self.store.index(), seqs.end.saturating_sub(1));
+        let first = match last < index.base().next {
+            true => self.store.archived(last).map_or(last, |(.., held)| held.start),
+            false => index.at(index.before(last).saturating_sub(SUPPLIED_ENTRIES)).1,
+        };
+        if !self.serve(Asker::Refill(peer, bytes), first.max(seqs.start)..seqs.end, out) {
+            group.send(peer, &Message::Kept, out);
+        }
     }
 
     /// Tries the first entry that the disk has refused to read once more. It is called at each beat.
@@ -147,11 +194,20 @@ impl Replica {
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
         let (reader, places) = self.reads.finish(done.token, out)?;
         let sound = match &reader {
-            Reader::Archive(_, seqs, span) => self.check_archived(seqs, span, done.result, group, out),
+            Reader::Archived { asked, held, span, .. } => {
+                self.check_archived(asked, (held, span), done.result, group, out)
+            }
             _ => self.check(&places, done.result, group, out),
         };
         match reader {
-            Reader::Repair(ticket) | Reader::Archive(ticket, ..) => {
+            Reader::Indexed(Asker::Refill(peer, bytes))
+            | Reader::Archived { asker: Asker::Refill(peer, bytes), .. } => {
+                let parts = [vec![Message::Kept.to_vec().into()], last_flights(sound, bytes)].concat();
+                out.send_bytes(group.link_to(peer)?, Topic::Log, parts.concat().into());
+                None
+            }
+            Reader::Indexed(Asker::Repair(ticket))
+            | Reader::Archived { asker: Asker::Repair(ticket), .. } => {
                 let flights =
                     sound.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
                         Body::Flight(header) => Some((header, payloads)),
@@ -177,38 +233,47 @@ impl Replica {
         }
     }
 
-    /// The flights of an archived span that hold any of `seqs`, unless it is damaged. Nothing mends the archive.
+    /// The flights of an archived span that were `asked` for, up to the first that is damaged. Damage is noted, to be mended.
     fn check_archived(
         &mut self,
-        seqs: &Range<Seq>,
-        span: &Span,
+        asked: &Range<Seq>,
+        (held, span): (&Range<Seq>, &Span),
         result: Result<Outcome, String>,
         group: &mut Group,
         out: &mut Outbox,
     ) -> Vec<Stored> {
-        let frames = match result {
-            Ok(Outcome::Read(bytes)) => span.pick(bytes).ok_or("a checksum fails".into()),
-            other => Err(other.err().unwrap_or_default()),
+        let (mut flights, cause) = match result {
+            Ok(Outcome::Read(bytes)) => (span.pick(bytes), None),
+            other => (Vec::new(), other.err()),
         };
-        // Its segment may have gone while it was being read.
-        let is_held = self.store.archived(seqs.start).is_some();
-        self.probe.note(frames.is_ok() || !is_held);
-        if let (Err(cause), true) = (&frames, is_held) {
-            let Range { start, end } = span.seqs;
-            let detail = format!(
-                "batches {start} to {} are unreadable ({cause}), and will come from other keepers. Check the disk. If no \
-                 keeper has them, subscribers wait there until they expire, or until `rankcast log expire --before {end}`",
-                end - 1
-            );
-            group.alarm("disk_damaged", detail, out);
+        let overlap =
+            |one: &Range<Seq>, other: &Range<Seq>| one.start.max(other.start) < one.end.min(other.end);
+        flights.retain(|(seqs, _)| overlap(seqs, held));
+        let mut next = asked.start.max(held.start);
+        // It may have gone, or been mended, while it was being read.
+        let is_held = self.store.archived(next).is_some_and(|(_, now, seqs)| (&now, &seqs) == (span, held));
+        self.probe.note(!flights.is_empty() || !is_held);
+        if is_held {
+            let sound = RangeSet::from_iter(flights.iter().map(|(seqs, _)| seqs.clone()));
+            sound.iter().for_each(|seqs| self.store.note_reading(seqs.clone(), Reading::Sound));
+            let is_refused = cause.as_deref().is_some_and(|cause| !is_missing(cause));
+            for seqs in sound.gaps(held) {
+                let detail = format!(
+                    "batches {} to {} are unreadable ({}), and will come from other keepers. Check the disk",
+                    seqs.start,
+                    seqs.end - 1,
+                    cause.as_deref().unwrap_or("a checksum fails")
+                );
+                group.alarm("disk_damaged", detail, out);
+                self.store.note_reading(seqs, if is_refused { Reading::Refused } else { Reading::Damaged });
+            }
         }
-        let asked = |frame: Bytes| {
-            let (entry, payloads) = Entry::open(&frame)?;
-            let Body::Flight(header) = &entry.body else { return None };
-            let held = header.peek().ok()?.seqs();
-            (held.start.max(seqs.start) < held.end.min(seqs.end)).then_some(Stored { entry, frame, payloads })
+        let open = |(seqs, frame): (Range<Seq>, Bytes)| {
+            let (entry, payloads) = Entry::open(&frame).filter(|_| seqs.start <= next)?;
+            next = seqs.end;
+            Some(Stored { entry, frame, payloads })
         };
-        frames.into_iter().flatten().filter_map(asked).collect()
+        flights.into_iter().filter(|(seqs, _)| overlap(seqs, asked)).map_while(open).collect()
     }
 
     /// The entries up to the first damaged one. Damaged ones are noted, to be mended or given up.

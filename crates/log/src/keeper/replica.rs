@@ -9,8 +9,8 @@ use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk};
 
 use super::{
-    Served, catch_up::CatchUp, expiry::Retention, fencing::Fencing, probe::Probe, reads::Reads,
-    telling::Telling, tenure::Tenure,
+    Served, catch_up::CatchUp, expiry::Retention, fencing::Fencing, holdings::Stock, probe::Probe,
+    reads::Reads, refill::Refill, telling::Telling, tenure::Tenure,
 };
 use crate::{
     entry::{Body, Entry},
@@ -60,6 +60,8 @@ pub struct Replica {
     /// Its entries after `commit` are of a history that has lost to another.
     forked: bool,
     pub retention: Retention,
+    pub stock: Stock,
+    pub refill: Refill,
 }
 
 impl Replica {
@@ -88,6 +90,8 @@ impl Replica {
             marked: Default::default(),
             forked: false,
             retention,
+            stock: Stock::new(now),
+            refill: Refill::default(),
         }
     }
 
@@ -153,10 +157,11 @@ impl Replica {
             }
             Message::Base { asked, tip, fence, oldest, charter, mut base } => {
                 base.attach(decode(&rest));
-                let fruitful = self.take_base(asked, tip, fence, base, charter);
                 self.oldest = self.oldest.max(oldest);
+                let fruitful = self.take_base(asked, tip, fence, base, charter, out);
                 self.fetched(from, tip, fruitful, out.now);
             }
+            Message::Kept => self.take_kept(from, rest, group, out),
             Message::Endorsed { ticket, headers } => self.reads.endorsing.take(ticket, headers, group, out),
             Message::Promise(_)
             | Message::Report(..)
@@ -184,8 +189,8 @@ impl Replica {
         for mark in marks {
             match Message::parse(&mark) {
                 Some((Message::Mark(mark, bequest), _)) => self.mark(source, mark, bequest, true, group, out),
-                Some((Message::KeepAlive { epoch, is_fit }, _)) => {
-                    self.keep_alive(Fence { epoch, source: Some(source) }, is_fit, out.now)
+                Some((Message::KeepAlive { epoch, is_fit, stands_in_for }, _)) => {
+                    self.keep_alive(Fence { epoch, source: Some(source) }, is_fit, stands_in_for.0, out.now)
                 }
                 _ => out.count(Counter::Malformed, 1),
             }
@@ -232,12 +237,15 @@ impl Replica {
     }
 
     fn gossip(&mut self, from: NodeId, gossip: Gossip, group: &mut Group, out: &mut Outbox) {
-        let Gossip { state, news, cannot_serve, floor, bequest } = gossip;
+        let Gossip { state, news, cannot_serve, floor, bequest, mut holdings } = gossip;
         if !cannot_serve {
             self.serving.insert(from, out.now);
         }
         let Some(mut state) = state else { return };
-        self.retention.floors.insert(from, floor);
+        if let Some((seqs, bytes)) = holdings.as_mut().and_then(|it| it.wants.take()) {
+            self.supply(from, seqs, bytes, group, out);
+        }
+        self.stock.hear(from, floor, holdings.map(|it| *it));
         self.take_sightings(&news.sightings, group, out);
         state.sound &= group.sightings.meet(from, news.vote.run.id);
         bequest.into_iter().for_each(|bequest| self.store.bequeath(bequest));
@@ -323,7 +331,11 @@ impl Replica {
             self.probe.finish(done);
             return None;
         }
-        if matches!(done.token, token::TALLY | token::ROOM | token::REINDEX) {
+        if done.token == token::COPY {
+            self.copy_saved(done.result.err(), out);
+            return None;
+        }
+        if matches!(done.token, token::TALLY | token::ROOM | token::REINDEX | token::STRANDED) {
             self.store.finish(done, self.oldest, out);
             return None;
         }
@@ -388,7 +400,7 @@ impl Replica {
         }
         if std::mem::take(&mut self.forked) {
             // It may have been counted for entries that came before the fork (rule 2).
-            self.store.cut(self.commit);
+            self.store.cut_fork(self.commit);
             self.tenure.renew(&mut self.rng, out);
         }
         self.weigh_doubt(group, out);
@@ -415,6 +427,7 @@ impl Replica {
         };
         self.store.flush(state, sizing, out);
         self.fetch(group, out);
+        self.refill(group, out);
         self.promise(group, out);
         if self.telling.is_due && !self.store.is_writing() {
             self.report_to_holder(group, out);

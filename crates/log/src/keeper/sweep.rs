@@ -11,7 +11,7 @@ pub struct Sweep {
     /// The files to look at, each with the label that marks it as ours.
     files: Vec<(String, Label)>,
     reading: Option<(String, Label)>,
-    /// Empty files, whose names are all that marks them.
+    /// Tallies and patches, whose names are all that marks them.
     tallies: Vec<String>,
 }
 
@@ -28,7 +28,9 @@ impl Sweep {
                 for label in mesh.deleted_streams().map(|stream| Label::new(mesh.deployment, stream)) {
                     let segments = files.iter().filter(|(file, _)| label.segment(file).is_some());
                     self.files.extend(segments.map(|(file, _)| (file.clone(), label)));
-                    let tallies = files.iter().filter(|(file, _)| Tally::read(label, file).is_some());
+                    let tallies = files.iter().filter(|(file, _)| {
+                        Tally::read(label, file).is_some() || file.starts_with(&label.patch_prefix())
+                    });
                     self.tallies.extend(tallies.map(|(file, _)| file.clone()));
                 }
             }

@@ -1,12 +1,14 @@
 //! What a keeper tells sources and peers.
 
-use rankcast_topology::NodeId;
-use rankcast_wire::{Outbox, Time};
+use std::ops::Range;
+
+use rankcast_topology::{NodeId, Tail};
+use rankcast_wire::{Outbox, Seq, Time};
 
 use super::replica::Replica;
 use crate::{
-    group::{Group, SILENCE},
-    message::{Gossip, Message, News, Report, Serial, State},
+    group::{BEAT, Group, SILENCE},
+    message::{Gossip, Holdings, Message, MoreNews, News, Report, Serial, State},
 };
 
 /// How a keeper's reports go out.
@@ -30,9 +32,12 @@ impl Telling {
 }
 
 impl Replica {
-    /// What others may be told.
-    fn told(&self) -> Option<State> {
-        self.store.synced().map(|&state| State { sound: self.is_sound(), ..state })
+    /// What others may be told. It is told even if this run has written nothing, so that they copy what the disk holds.
+    fn told(&self) -> State {
+        let state = self.store.durable();
+        // A run that has synced nothing has no vote, and its reports must not pass for those of the run before.
+        let run = if self.store.synced().is_some() { state.run } else { self.tenure.run };
+        State { run, sound: self.is_sound(), ..state }
     }
 
     /// A spare in reserve holds nothing, so expiry neither counts it nor waits for it.
@@ -53,12 +58,12 @@ impl Replica {
         }
     }
 
-    fn next_report(&mut self, group: &Group, out: &mut Outbox) -> Option<Report> {
+    fn next_report(&mut self, group: &Group, out: &mut Outbox) -> Report {
         // A report of the grant with no promise before it tells the source that the promise was lost.
         self.promise(group, out);
         self.telling.count += 1;
-        Some(Report {
-            state: self.told()?,
+        Report {
+            state: self.told(),
             echo: self.fencing.echo,
             quiet: self.fencing.is_quiet(out.now),
             // Restored memory takes the count back, and gets a new run or a new lap.
@@ -69,43 +74,57 @@ impl Replica {
             withholds: self.fencing.withholds(),
             sync_time: self.store.sync_time,
             cannot_serve: !self.serves(group, out.now),
-        })
+        }
     }
 
     /// Gives a source a report with news.
     pub fn report(&mut self, to: NodeId, group: &Group, out: &mut Outbox) {
-        if let Some(report) = self.next_report(group, out) {
-            let mut news = self.news(&group.members, group, out.now);
-            news.invites = self.fencing.detector.invites(to, out.now);
-            news.has_relay |=
-                self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
-            group.send(to, &Message::Report(report, Some(news)), out);
-        }
+        let report = self.next_report(group, out);
+        let mut news = self.news(&group.members, group, out.now);
+        news.invites = self.fencing.detector.invites(to, out.now);
+        news.has_relay |=
+            self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
+        let slow_sync = Some(BEAT * self.store.sync_beats()).filter(|&time| time > BEAT);
+        // A source that is not heard here could not take its stream back, and would only depose the writer.
+        let stand_in =
+            self.fencing.stand_in.filter(|it| it.home != to || self.fencing.detector.hears(to, out.now));
+        group.send(
+            to,
+            &Message::Report(
+                report,
+                Some(news),
+                Tail(MoreNews { stand_in, lost: self.stock.lost(), slow_sync }),
+            ),
+            out,
+        );
     }
 
     /// Answers a sync or a mark, in as few bytes as will do.
     pub fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {
         self.telling.is_due = false;
         let hurry = !std::mem::take(&mut self.telling.probed) && self.telling.hurried;
-        let Some((source, report)) = self.fencing.fence.source.zip(self.next_report(group, out)) else {
-            return;
-        };
+        let report = self.next_report(group, out);
+        let Some(source) = self.fencing.fence.source else { return };
         let send = if hurry { Group::hurry } else { Group::send };
-        send(group, source, &Message::Report(report, None), out);
+        send(group, source, &Message::Report(report, None, Tail::default()), out);
     }
 
     /// Tells every source and peer where this keeper stands.
     pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
         group.stream.sources.iter().for_each(|&source| self.report(source, group, out));
-        for peer in group.peers().filter(|_| self.store.synced().is_some() || self.store.is_failing()) {
-            let gossip = Gossip {
-                state: self.told(),
-                news: self.news(&[group.me, peer], group, out.now),
-                cannot_serve: !self.serves(group, out.now),
-                floor: self.retention.floor,
-                bequest: self.store.bequest().cloned(),
-            };
-            group.send(peer, &Message::Gossip(gossip), out);
-        }
+        group.peers().for_each(|peer| self.gossip_to(peer, None, group, out));
+    }
+
+    /// See [`Holdings::wants`].
+    pub fn gossip_to(&self, peer: NodeId, wants: Option<(Range<Seq>, u64)>, group: &Group, out: &mut Outbox) {
+        let gossip = Gossip {
+            state: Some(self.told()),
+            news: self.news(&[group.me, peer], group, out.now),
+            cannot_serve: !self.serves(group, out.now),
+            floor: self.retention.floor,
+            bequest: self.store.bequest().cloned(),
+            holdings: self.stock.own.clone().map(|own| Holdings { wants, ..own }.into()),
+        };
+        group.send(peer, &Message::Gossip(gossip), out);
     }
 }

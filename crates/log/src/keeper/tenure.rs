@@ -15,6 +15,7 @@ use rankcast_wire::{
 
 use super::{doubt::Doubt, replica::Replica};
 use crate::{
+    epoch::era,
     group::{Group, SILENCE},
     sighting::Sighting,
 };
@@ -80,11 +81,26 @@ impl Replica {
         self.is_sound() && !matches!(self.tenure.standing, Standing::Outside(_))
     }
 
-    /// Whether it should hold the log. A spare copies nothing until a writer calls on it.
+    /// Whether it should hold the log. A spare copies nothing until a writer or an order calls on it.
     pub fn is_wanted(&self, group: &Group, now: Time) -> bool {
         group.stream.keepers.contains(&group.me)
             || self.fencing.has_writer(now)
+            || self.is_ordered(group)
             || self.tenure.roll.charter.as_ref().is_some_and(|charter| charter.names(group.me))
+    }
+
+    /// Whether an order that names this keeper has yet to be carried out.
+    fn is_ordered(&self, group: &Group) -> bool {
+        let mut tips = self.peers.values().map(|peer| peer.state.tip).chain([self.store.index().tip()]);
+        group.mesh.order(group.id).is_some_and(|order| order.seats.contains_key(&group.me))
+            && tips.all(|tip| era(tip.epoch) < group.stream.era)
+    }
+
+    /// Whether the latest charter in its log seats this disk, in any run.
+    pub fn has_seated_disk(&self, group: &Group) -> bool {
+        let lists = self.store.index().charter(u64::MAX).into_iter().flat_map(|charter| charter.lists());
+        let mut seats = lists.filter_map(|seats| seats.runs.get(&group.me)).peekable();
+        seats.peek().is_some() && seats.all(|seat| seat.disk == self.tenure.run.disk)
     }
 
     pub fn vote(&self) -> Vote {
@@ -153,7 +169,7 @@ impl Replica {
     }
 
     /// Whether a peer knows more to be committed than this keeper has synced.
-    fn lags(&self, now: Time) -> bool {
+    pub fn lags(&self, now: Time) -> bool {
         let tip = self.store.synced().map(|state| state.tip).unwrap_or_default();
         self.peers.values().any(|peer| peer.state.commit > tip && now.since(peer.heard) < SILENCE)
     }

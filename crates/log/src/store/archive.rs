@@ -1,17 +1,18 @@
-//! The flights that have left the index, and are still on the disk. They serve repairs, and nothing else: no promise
-//! lists them, and no peer copies them. So the archive needs only to find a number, and takes little memory.
+//! The flights that have left the index, and are still on the disk. No promise lists them, and receivers and
+//! peers ask for them by number. So the archive needs only to find a number, and takes little memory.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
-use bytes::Bytes;
-use rankcast_wire::{Epoch, Seq};
+use bytes::{Buf, Bytes};
+use rankcast_wire::{Epoch, Seq, decode};
+use serde::{Deserialize, Serialize};
 
 use super::index::{Place, Slot};
 use crate::{
-    entry::{Record, frames, open_frame},
+    entry::{FRAME_HEAD, Record, frame_len, open_frame},
     epoch::Position,
 };
 
@@ -22,12 +23,10 @@ const SPAN_BYTES: u64 = 512 << 10;
 const MAX_SPANS: usize = 1_000_000;
 
 /// Consecutive flights of one epoch, which lie in order in one segment.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    epoch: Epoch,
-    /// The index of the first.
-    index: u64,
-    entries: u8,
+    pub(super) epoch: Epoch,
+    pub(super) entries: u8,
     pub seqs: Range<Seq>,
     /// From the start of the first to the end of the last.
     pub place: Place,
@@ -36,19 +35,13 @@ pub struct Span {
 impl Span {
     fn of(at: Position, Slot { step, place }: &Slot) -> Option<Self> {
         let seqs = step.next.saturating_sub(step.receipts.len() as u64)..step.next;
-        (!seqs.is_empty()).then_some(Self {
-            epoch: at.epoch,
-            index: at.index,
-            entries: 1,
-            seqs,
-            place: *place,
-        })
+        (!seqs.is_empty()).then_some(Self { epoch: at.epoch, entries: 1, seqs, place: *place })
     }
 
     /// Takes in the flight after it, if that fits.
     fn join(&mut self, next: &Self) -> bool {
         let len = next.place.end().saturating_sub(self.place.offset);
-        let follows = (next.epoch, next.index) == (self.epoch, self.index + u64::from(self.entries))
+        let follows = (next.epoch, next.seqs.start) == (self.epoch, self.seqs.end)
             && next.place.segment == self.place.segment
             && next.place.offset >= self.place.end();
         let fits = follows && self.entries < SPAN_ENTRIES && len <= SPAN_BYTES;
@@ -58,24 +51,30 @@ impl Span {
         fits
     }
 
-    /// Its entries' frames, given its bytes, unless any of those are damaged.
+    /// The numbers and the frame of each of its flights that is sound, given its bytes.
     ///
-    /// Between them may lie entries that were replaced. One that had the same position came earlier, so only a whole
-    /// read tells the two apart.
-    pub fn pick(&self, bytes: Bytes) -> Option<Vec<Bytes>> {
-        let (mut picked, mut len) = (BTreeMap::new(), 0);
-        let indices = self.index..self.index + u64::from(self.entries);
-        for frame in frames(bytes) {
-            len += frame.len();
-            if let (Record::Entry(entry), _) = open_frame(&frame)?
+    /// Between them may lie entries that were replaced. Those are of other epochs, or came before what replaced them.
+    pub fn pick(&self, mut bytes: Bytes) -> Vec<(Range<Seq>, Bytes)> {
+        let (mut picked, mut is_at_frame) = (BTreeMap::new(), true);
+        while !bytes.is_empty() {
+            // Damage may have hit a length, so after it every place is tried where an entry of this epoch could start.
+            let may_start =
+                is_at_frame || bytes.get(FRAME_HEAD..).and_then(decode) == Some((0_u8, self.epoch));
+            let frame = frame_len(&bytes)
+                .filter(|&len| may_start && len <= bytes.len())
+                .map(|len| bytes.slice(..len));
+            let opened = frame.and_then(|frame| Some((open_frame::<Record>(&frame)?.0, frame)));
+            is_at_frame = opened.is_some();
+            bytes.advance(opened.as_ref().map_or(1, |(_, frame)| frame.len()));
+            if let Some((Record::Entry(entry), frame)) = opened
+                && let Some(seqs) = entry.seqs().filter(|seqs| self.seqs.contains(&seqs.start))
                 && entry.at.epoch == self.epoch
-                && indices.contains(&entry.at.index)
             {
-                picked.insert(entry.at.index, frame);
+                picked.split_off(&seqs.start);
+                picked.insert(seqs.start, (seqs, frame));
             }
         }
-        let is_whole = len == self.place.len as usize && picked.len() == usize::from(self.entries);
-        is_whole.then(|| picked.into_values().collect())
+        picked.into_values().collect()
     }
 }
 
@@ -103,6 +102,10 @@ impl Archive {
             self.note_end(&span);
             self.spans.push_front(span);
         }
+    }
+
+    pub fn into_spans(self) -> impl Iterator<Item = Span> {
+        self.spans.into_iter()
     }
 
     fn note_end(&mut self, span: &Span) {
@@ -147,28 +150,52 @@ impl Archive {
 
 #[cfg(test)]
 mod tests {
+    use rankcast_topology::{NodeId, Sample, StreamId, Verified};
+    use rankcast_wire::{Content, FlightHeader, GenerationInfo, Time};
+
     use super::*;
     use crate::entry::{Body, Entry, frame};
 
-    #[test]
-    fn a_span_yields_the_entry_that_replaced_another_and_nothing_if_that_is_damaged() {
-        let entry = |index, content| {
-            let (at, lineage) = (Position { epoch: 1, index }, Default::default());
-            frame(&Record::Entry(Entry {
-                at,
-                after: 1,
-                body: Body::Open(content),
-                lineage,
-                payloads: Bytes::new(),
-            }))
+    fn flight(epoch: Epoch, seq: Seq, wall: u64) -> (Range<Seq>, Bytes) {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let (content, hash) = (Content::Batch(Default::default()), Default::default());
+        let header = FlightHeader {
+            deployment: mesh.deployment,
+            stream: StreamId(0),
+            signer: NodeId(0),
+            epoch,
+            plan: Default::default(),
+            code: mesh.code,
+            accepted: Time(0),
+            wall,
+            first: seq,
+            generations: vec![GenerationInfo { len: 0, hash, content }],
+            lineage: None,
         };
-        let stored = [entry(1, 10), entry(2, 20), entry(2, 21)];
-        let mut bytes = stored.concat();
+        let body = Body::Flight(Verified::sign(header, &Sample::key("s")).signed().clone());
+        let (at, lineage) = (Position { epoch, index: seq }, Default::default());
+        (seq..seq + 1, frame(&Record::Entry(Entry { at, after: 1, body, lineage, payloads: Bytes::new() })))
+    }
+
+    fn pick(stored: &[(Range<Seq>, Bytes)], damage: impl FnOnce(&mut [u8])) -> Vec<(Range<Seq>, Bytes)> {
+        let mut bytes = Vec::from_iter(stored.iter().flat_map(|(_, frame)| frame.clone()));
+        damage(&mut bytes);
         let place = Place { segment: 1, offset: 0, len: bytes.len() as u32 };
-        let span = Span { epoch: 1, index: 1, entries: 2, seqs: 1..3, place };
-        assert_eq!(span.pick(bytes.clone().into()), Some(vec![entry(1, 10), entry(2, 21)]));
-        assert_eq!(span.pick(stored[..2].concat().into()), None);
-        *bytes.last_mut().unwrap() ^= 1;
-        assert_eq!(span.pick(bytes.into()), None);
+        Span { epoch: 1, entries: 3, seqs: 1..4, place }.pick(bytes.into())
+    }
+
+    #[test]
+    fn a_span_yields_the_entry_that_replaced_another() {
+        let stored = [flight(1, 1, 0), flight(2, 2, 0), flight(1, 2, 0), flight(1, 2, 1)];
+        assert_eq!(pick(&stored, |_| {}), [flight(1, 1, 0), flight(1, 2, 1)]);
+    }
+
+    #[test]
+    fn damage_to_any_byte_of_a_flight_costs_that_flight_alone() {
+        let stored = [1, 2, 3].map(|seq| flight(1, seq, 0));
+        for at in 0..stored[1].1.len() {
+            let picked = pick(&stored, |bytes| bytes[stored[0].1.len() + at] ^= 1);
+            assert_eq!(picked, [stored[0].clone(), stored[2].clone()], "{at}");
+        }
     }
 }

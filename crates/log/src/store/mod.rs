@@ -4,7 +4,9 @@ mod archive;
 mod charters;
 mod first_format;
 mod index;
+mod kept;
 mod load;
+mod patches;
 mod reclaim;
 mod reindex;
 mod seal;
@@ -20,11 +22,14 @@ use charters::Charters;
 pub use first_format::FirstState;
 use index::Slot;
 pub use index::{Index, Place};
+use kept::Faults;
+pub use kept::Reading;
 pub use load::{Harm, Loaded, Loader, Progress};
+use patches::Patches;
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     charter::Charter,
-    disk::{BLOCK_BYTES, Op},
+    disk::{BLOCK_BYTES, Op, is_full},
     encode,
 };
 use reindex::Reindex;
@@ -52,7 +57,9 @@ pub mod token {
     pub const ROOM: u64 = 7;
     pub const REINDEX: u64 = 8;
     pub const MOVED: u64 = 9;
-    pub const FIRST_READ: u64 = 10;
+    pub const COPY: u64 = 10;
+    pub const STRANDED: u64 = 11;
+    pub const FIRST_READ: u64 = 12;
 }
 
 /// The most that may wait for the disk.
@@ -88,7 +95,7 @@ pub struct Sizing {
 struct Active {
     number: u64,
     len: u64,
-    /// The length at which the next one starts.
+    /// The length at which the next one starts. At 0 it takes no more entries.
     limit: u64,
     whole_blocks: bool,
     sealer: Sealer,
@@ -128,6 +135,12 @@ pub struct Store {
     /// A start needs no segment below this one.
     needs: u64,
     archive: Archive,
+    patches: Patches,
+    faults: Faults,
+    /// A full disk has made it let go of all below this number, since the keeper last looked.
+    pub shed: Option<Seq>,
+    /// The last write failed for lack of room.
+    lacks_room: bool,
     /// Present until all that the archive held before the start has been found.
     reindex: Option<Reindex>,
     /// See [`Store::room`].
@@ -144,6 +157,10 @@ pub struct Store {
     writing: Option<Writing>,
     /// The last state that this run has synced.
     synced: Option<State>,
+    /// The last that an earlier run did.
+    loaded: State,
+    /// See [`Loaded::is_unsynced`].
+    is_load_unsynced: bool,
     /// The segment and offset up to which everything is synced.
     synced_end: (u64, u64),
     /// Where the last frame that this run has synced begins.
@@ -151,6 +168,8 @@ pub struct Store {
     synced_entries: u64,
     /// The smoothed time that a group takes.
     pub sync_time: Duration,
+    /// The beats that the last took.
+    synced_beats: u32,
     /// Checkpoints so far list the entries up to here as they now are.
     listed: u64,
     /// What `listed` falls back to, if checkpoints that are not yet synced fail.
@@ -165,7 +184,7 @@ pub struct Store {
 
 impl Store {
     pub fn new(label: Label, loaded: Loaded) -> Self {
-        Self {
+        let mut store = Self {
             tally: loaded.tally,
             label,
             synced_entries: loaded.index.tip().index,
@@ -174,6 +193,10 @@ impl Store {
             lengths: loaded.lengths,
             needs: loaded.needs,
             archive: loaded.archive,
+            patches: loaded.patches,
+            faults: Faults::default(),
+            shed: None,
+            lacks_room: false,
             reindex: loaded.reindex,
             room: None,
             credit: 0,
@@ -184,22 +207,44 @@ impl Store {
             waiting_bytes: 0,
             writing: None,
             synced: None,
+            loaded: loaded.state,
+            is_load_unsynced: loaded.is_unsynced,
             synced_end: (loaded.last, loaded.sound_len.unwrap_or(u64::MAX)),
             synced_seal: None,
             sync_time: Duration::ZERO,
+            synced_beats: 0,
             listed: loaded.listed,
             synced_listed: u64::MAX,
             bequest: loaded.bequest,
             first_clock: None,
             retry: None,
-        }
+        };
+        store.hide_voids();
+        store
     }
 
     pub fn index(&self) -> &Index {
         &self.index
     }
 
-    /// The state that the keeper may tell others of.
+    /// The last state that the disk is known to hold. While no other can be stored, it ends where the log now does.
+    pub fn durable(&self) -> State {
+        let (state, index) = (self.synced.unwrap_or(self.loaded), &self.index);
+        if self.synced.is_some() && !self.is_failing() {
+            return state;
+        }
+        let tip = index.at(state.tip.index).0;
+        let commit = index.at(state.commit.index.min(self.synced_entries)).0;
+        State {
+            tip,
+            commit,
+            tip_history: index.history(tip.index),
+            commit_history: index.history(commit.index),
+            ..state
+        }
+    }
+
+    /// The last state that this run has synced.
     pub fn synced(&self) -> Option<&State> {
         self.synced.as_ref()
     }
@@ -251,13 +296,18 @@ impl Store {
         self.writing.as_ref().is_some_and(|writing| writing.beats >= HUNG_BEATS)
     }
 
+    /// The beats that the last group took, or that the one under way has, if those are more.
+    pub fn sync_beats(&self) -> u32 {
+        self.writing.iter().fold(self.synced_beats, |beats, writing| beats.max(writing.beats)).min(HUNG_BEATS)
+    }
+
     pub fn is_failing(&self) -> bool {
         self.retry.is_some()
     }
 
     /// Whether it takes records now.
     pub fn has_room(&self) -> bool {
-        self.active.is_some() && self.waiting_bytes < MAX_BACKLOG
+        self.active.as_ref().is_some_and(|active| active.limit > 0) && self.waiting_bytes < MAX_BACKLOG
     }
 
     /// The bytes that wait for the group being written.
@@ -303,13 +353,35 @@ impl Store {
         }
     }
 
-    /// Drops every entry, and goes on from `base`.
-    pub fn reset(&mut self, base: Ledger, charter: Option<Arc<Charter>>) {
+    /// The same, where others of their epoch may replace them. Those go to a new segment, or else damage to one could
+    /// make the entry that it replaced pass for it in the archive.
+    pub fn cut_fork(&mut self, index: u64) {
+        self.cut(index);
+        self.active.iter_mut().for_each(|active| active.limit = 0);
+    }
+
+    /// Has the next group begin a segment, whose checkpoint lists every entry so far.
+    pub fn end_segment(&mut self) {
+        self.active.iter_mut().for_each(|active| active.limit = active.limit.min(active.len));
+    }
+
+    /// Goes on from `base`. Of its own entries, only the batches from `floor` up to the entry `commit` stay.
+    pub fn reset(
+        &mut self,
+        base: Ledger,
+        charter: Option<Arc<Charter>>,
+        floor: Seq,
+        commit: u64,
+        out: &mut Outbox,
+    ) {
         if self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex()))).is_some() {
+            self.strand(commit);
             self.cut(0);
             self.index = Index::new(base);
-            self.forget_archive();
             self.index.charters = Charters::starting(charter);
+            self.hide_voids();
+            self.patches.drop_below(floor, self.label, out);
+            self.patches.save_list(self.label, out);
         }
     }
 
@@ -406,6 +478,9 @@ impl Store {
         let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
         self.end_group(state);
         let Some(&Active { number, len, needs, bequeathed, .. }) = self.active.as_ref() else { return };
+        if self.is_load_unsynced && self.synced.is_none() {
+            out.disk(token::APPEND, Op::Sync { file: self.label.file(self.synced_end.0) });
+        }
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
         out.disk(token::SYNC, Op::Sync { file });
@@ -448,22 +523,28 @@ impl Store {
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
         writing.error = writing.error.take().or(error);
-        let Writing { state, end, sealed_at, entries, needs, bequeathed, error, began, .. } =
+        let Writing { state, end, sealed_at, entries, needs, bequeathed, error, began, beats } =
             self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
             // Nothing since the last sync can be trusted, or was told to anyone.
             self.cut(self.synced_entries);
             self.waiting.clear();
             (self.active, self.waiting_bytes, self.listed) = (None, 0, self.listed.min(self.synced_listed));
-            let makes_way = self.segments.keys().next().is_some_and(|&first| first < self.needs);
-            self.retry = Some(out.now + if makes_way { QUICK_RETRY_GAP } else { RETRY_GAP });
-            self.forget_archive();
+            let before = self.bytes();
+            (self.retry, self.lacks_room) = (Some(out.now + RETRY_GAP), is_full(&error));
+            if self.lacks_room {
+                self.make_way(out);
+            }
             self.remove_unneeded(0, out);
+            if self.bytes() < before {
+                self.retry = Some(out.now + QUICK_RETRY_GAP);
+            }
             return Some(Err(error));
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
-        self.synced_seal = Some(sealed_at);
+        (self.synced_seal, self.lacks_room) = (Some(sealed_at), false);
         self.sync_time = (3 * self.sync_time + out.now.since(began).min(SLOWEST_SYNC)) / 4;
+        self.synced_beats = beats;
         self.tally.restart(bequeathed, out);
         if self.active.as_ref().is_some_and(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;

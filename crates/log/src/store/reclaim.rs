@@ -3,10 +3,10 @@
 
 use rankcast_wire::{
     Outbox, Seq,
-    disk::{Done, Op, Outcome},
+    disk::{Done, Op, Outcome, is_missing},
 };
 
-use super::{Span, Store, archive::Archive, token};
+use super::{Reading, Store, archive::Archive, token};
 
 /// Removing much at once would hold up syncs. So each beat allows this many bytes, and each write twice its own.
 const FREED_A_BEAT: i64 = 16 << 20;
@@ -15,6 +15,10 @@ const MOST_CREDIT: i64 = 128 << 20;
 const LEAST_COST: u64 = 1 << 20;
 /// How many beats lie between looks at the disk's free room.
 const ROOM_BEATS: u32 = 10;
+/// A full disk frees one part in this many of the log at a time.
+const SHED_SHARE: u64 = 8;
+/// How often a checkpoint is read, a beat apart, before what lies behind it is left for peers to supply.
+const MOST_REFUSALS: u32 = 600;
 
 impl Store {
     /// Moves the entries up to `index` to the archive, as far as a start could find them there.
@@ -32,26 +36,33 @@ impl Store {
     }
 
     /// Forgets the batches below a number, as far as they are committed.
-    pub fn forget_below(&mut self, floor: Seq, commit: u64) {
+    pub fn forget_below(&mut self, floor: Seq, commit: u64, out: &mut Outbox) {
         self.expire(self.index.before(floor).min(commit));
+        self.drop_below(floor, out);
+    }
+
+    fn drop_below(&mut self, floor: Seq, out: &mut Outbox) {
         self.archive.drop_below(floor);
+        self.patches.drop_below(floor, self.label, out);
+        self.note_reading(0..floor, Reading::Sound);
     }
 
-    /// Forgets all that has left the index.
-    pub fn forget_archive(&mut self) {
-        (self.archive, self.reindex) = (Archive::default(), None);
+    /// The disk is full, so the oldest part of the archive makes way. If that is not enough, the next write fails too.
+    pub fn make_way(&mut self, out: &mut Outbox) {
+        let floor = self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(self.index.base().next);
+        self.reindex.take_if(|_| floor > 0);
+        self.drop_below(floor, out);
+        self.shed = self.shed.max(Some(floor));
     }
 
-    /// The archived span that holds the first batch from `seq` on, and a read of it.
-    pub fn archived(&self, seq: Seq) -> Option<(Op, Span)> {
-        let span = self.archive.find(seq)?.clone();
-        let file = self.label.file(span.place.segment);
-        Some((Op::Read { file, offset: span.place.offset, len: span.place.len as usize }, span))
+    /// Whether the disk is full, though the whole archive has made way.
+    pub fn is_full(&self) -> bool {
+        self.lacks_room && self.first_archived().is_none() && self.patches.copied_bytes() == 0
     }
 
-    /// The number below which it holds no batch, once it knows.
-    pub fn floor(&self) -> Option<Seq> {
-        self.reindex.is_none().then(|| self.archive.first().unwrap_or(self.index.base().next))
+    /// The bytes of all its files.
+    pub fn bytes(&self) -> u64 {
+        self.lengths.values().sum::<u64>() + self.patches.copied_bytes()
     }
 
     /// The bytes that the log could have on this disk: its own, and those that are free.
@@ -69,7 +80,12 @@ impl Store {
     }
 
     fn first_archived(&self) -> Option<u64> {
-        self.reindex.iter().map(|reindex| reindex.first_segment).chain(self.archive.first_segment()).min()
+        self.reindex
+            .iter()
+            .map(|reindex| reindex.first_segment)
+            .chain(self.archive.first_segment())
+            .chain(self.patches.first_segment())
+            .min()
     }
 
     /// Whether a new checkpoint would let a segment go, given the first that the last one `needs`.
@@ -79,17 +95,24 @@ impl Store {
 
     /// The number below which batches must go for the log to fit in `bound` bytes.
     pub fn floor_within(&mut self, bound: u64) -> Seq {
-        let (mut held, mut floor) = (self.lengths.values().sum::<u64>(), self.archive.overflow());
-        let indexed = self.first_indexed().unwrap_or(u64::MAX);
-        for (&segment, &len) in &self.lengths {
-            if held <= bound {
-                break;
-            } else if segment >= indexed {
-                return Seq::MAX;
-            }
-            (held, floor) = (held - len, floor.max(self.archive.end_of(segment)));
-            // What has yet to be found again is the oldest, and cannot wait for that.
-            self.reindex.iter_mut().for_each(|it| it.first_segment = it.first_segment.max(segment + 1));
+        let (mut held, mut floor) = (self.bytes(), self.archive.overflow());
+        let (indexed, mut copies) =
+            (self.first_indexed().unwrap_or(u64::MAX), self.patches.copies().peekable());
+        let mut segments = self.lengths.range(..indexed).peekable();
+        while held > bound {
+            let end = segments.peek().map(|&(&it, _)| self.archive.end_of(it).max(self.patches.end_of(it)));
+            let (end, len) = match copies.next_if(|&(copied, _)| end.is_none_or(|end| copied <= end)) {
+                Some(copy) => copy,
+                None => {
+                    let Some((end, (&segment, &len))) = end.zip(segments.next()) else { return Seq::MAX };
+                    // What has yet to be found again is the oldest, and cannot wait for that.
+                    self.reindex
+                        .iter_mut()
+                        .for_each(|it| it.first_segment = it.first_segment.max(segment + 1));
+                    (end, len)
+                }
+            };
+            (held, floor) = (held - len, floor.max(end));
         }
         floor
     }
@@ -99,9 +122,7 @@ impl Store {
         self.remove_unneeded(FREED_A_BEAT, out);
         if !keeps {
             self.reindex = None;
-        } else if self.beats == 0
-            && let Some(reindex) = &self.reindex
-        {
+        } else if let Some(reindex) = self.reindex.as_mut().filter(|reindex| reindex.is_idle) {
             out.disk(token::REINDEX, reindex.read(self.label));
         }
         if keeps && self.beats.is_multiple_of(ROOM_BEATS.into()) {
@@ -130,13 +151,13 @@ impl Store {
 
     /// Frees what failed writes have left, and what has expired below segment `needs`.
     pub(super) fn make_room(&mut self, needs: u64, out: &mut Outbox) {
-        self.forget_archive();
         self.remove_unneeded(0, out);
         for segment in Vec::from_iter(self.segments.range(self.synced_end.0 + 1..).map(|(&it, _)| it)) {
             self.remove(segment, out);
         }
         // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,
         // a start needs their checkpoints, so only their entries make way.
+        let needs = needs.min(self.first_archived().unwrap_or(u64::MAX));
         let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
         let expired = Vec::from_iter(expired.map(|(&segment, &len)| (segment, len)));
         if !expired.is_empty() {
@@ -152,22 +173,34 @@ impl Store {
     pub fn finish(&mut self, done: Done, oldest: Seq, out: &mut Outbox) {
         match (done.token, done.result) {
             (token::ROOM, Ok(Outcome::Room(free))) => {
-                self.room = Some(free.saturating_add(self.lengths.values().sum()));
+                self.room = Some(free.saturating_add(self.bytes()));
             }
             (token::TALLY, Err(_)) => self.tally.fail(),
-            (token::REINDEX, result) => {
-                let next = match (result, &mut self.reindex) {
-                    (Ok(Outcome::Read(bytes)), Some(reindex)) => {
-                        reindex.advance(bytes, (self.label, &self.lengths), oldest, &mut self.archive)
-                    }
-                    _ => None,
-                };
-                match next {
-                    Some(op) => out.disk(token::REINDEX, op),
-                    None => self.reindex = None,
-                }
-            }
+            (token::REINDEX, result) => self.go_on_reindexing(result, oldest, out),
             _ => {}
+        }
+    }
+
+    fn go_on_reindexing(&mut self, result: Result<Outcome, String>, oldest: Seq, out: &mut Outbox) {
+        let Some(mut reindex) = self.reindex.take() else { return };
+        let mut stranded = Archive::default();
+        let archive = if reindex.is_stranded { &mut stranded } else { &mut self.archive };
+        let goes_on = match result {
+            Ok(Outcome::Read(bytes)) => {
+                let next = reindex.advance(bytes, (self.label, &self.lengths), oldest, archive);
+                next.map(|op| out.disk(token::REINDEX, op)).is_some()
+            }
+            other => {
+                (reindex.is_idle, reindex.refusals) = (true, reindex.refusals + 1);
+                reindex.refusals < MOST_REFUSALS && other.is_err_and(|cause| !is_missing(&cause))
+            }
+        };
+        stranded.into_spans().for_each(|span| self.patches.add(span));
+        self.hide_voids();
+        if goes_on {
+            self.reindex = Some(reindex);
+        } else if reindex.is_stranded {
+            self.patches.save_list(self.label, out);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     ledger::Ledger,
 };
 
-/// A walk under way. It has one read outstanding.
+/// A walk under way. It has at most one read outstanding.
 #[derive(Debug)]
 pub struct Reindex {
     /// The segment whose checkpoint comes next, and whether its length has been read.
@@ -29,6 +29,12 @@ pub struct Reindex {
     base: Option<Ledger>,
     /// Segments below this one have been given up.
     pub first_segment: u64,
+    /// The log has started afresh since the walk began, so what it finds no longer leads to the index.
+    pub is_stranded: bool,
+    /// It has no read outstanding.
+    pub is_idle: bool,
+    /// How many of its reads the disk has refused.
+    pub refusals: u32,
 }
 
 impl Reindex {
@@ -40,11 +46,15 @@ impl Reindex {
             wanted: base.at.index,
             base: Some(base.clone()),
             first_segment: 0,
+            is_stranded: false,
+            is_idle: true,
+            refusals: 0,
         }
     }
 
     /// The next read.
-    pub fn read(&self, label: Label) -> Op {
+    pub fn read(&mut self, label: Label) -> Op {
+        (self.sized, self.is_idle) = (false, false);
         Op::Read { file: label.file(self.segment), offset: 0, len: FRAME_HEAD }
     }
 

@@ -58,6 +58,11 @@ impl Label {
         format!("aged-{}-", self.stream.0)
     }
 
+    /// How the names of the files of the stream's [patches](super::patches) start.
+    pub fn patch_prefix(&self) -> String {
+        format!("kept-{}-", self.stream.0)
+    }
+
     /// A segment's file name.
     pub fn file(&self, segment: u64) -> String {
         format!("{}{segment:012}", self.prefix())

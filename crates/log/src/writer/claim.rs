@@ -43,10 +43,14 @@ pub struct Claim {
     automatic: bool,
 }
 
+fn votes(promises: &BTreeMap<NodeId, Promise>) -> BTreeMap<NodeId, Vote> {
+    promises.iter().map(|(&keeper, promise)| (keeper, promise.terms.vote.clone())).collect()
+}
+
 /// What a source remembers from one claim to the next.
 #[derive(Default)]
 pub struct Candidacy {
-    /// The last epoch that this run claimed, and when.
+    /// The last epoch that this run claimed, and when it did or a quorum was last seen to be at work on its promises.
     pub claimed: Epoch,
     pub claimed_at: Time,
     /// The last that a quorum promised it.
@@ -69,6 +73,8 @@ pub struct Candidacy {
     pub cold_start: ColdStart,
     /// See [`Writer::awaits_witnesses`].
     pub waits_until: Option<Time>,
+    /// When it took up its topology's era, unless it started with that.
+    pub ordered_at: Time,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
     lost: Option<u16>,
 }
@@ -219,6 +225,14 @@ impl Writer {
         if !tried.is_empty() && !self.reports.present(out.now, |keeper, _| !tried.contains(&keeper)) {
             self.candidacy.tried.clear();
         }
+        if let Role::Claiming(claim) = &self.role
+            && self
+                .reports
+                .present(out.now, |keeper, report| report.withholds || claim.promises.contains_key(&keeper))
+            && claim.roll.decide(&votes(&claim.promises)).is_none()
+        {
+            self.candidacy.claimed_at = out.now;
+        }
         let Candidacy { claimed, until, span, .. } = self.candidacy;
         // No report counts until the queue behind the promises is gone, which takes several times its length.
         let draining = self.lead().map_or(Duration::ZERO, |lead| 8 * lead.pipeline.echo_time);
@@ -241,7 +255,7 @@ impl Writer {
             } else if !self.is_answered(out.now) {
                 // Keepers' reports wait behind their promises. Another claim would only add to that queue.
                 self.candidacy.until = out.now + span;
-            } else if self.epoch().is_none() && out.now >= until + draining {
+            } else if self.epoch().is_none() && out.now >= until + draining + self.opening_syncs(out.now) {
                 self.candidacy.failures += 1;
                 self.role = Role::Waiting;
             }
@@ -271,6 +285,14 @@ impl Writer {
             });
             self.send_claim(out);
         }
+    }
+
+    /// What slow disks add to the time of an opening. Its entry and its mark each wait for the sync under way, and then
+    /// for their own.
+    fn opening_syncs(&mut self, now: Time) -> Duration {
+        let Role::Leading(lead) = &mut self.role else { return Duration::ZERO };
+        lead.slowest_sync = lead.slowest_sync.max(self.reports.slow_sync(&lead.pipeline.electorate, now));
+        4 * lead.slowest_sync
     }
 
     /// Whether a quorum's reports show that they have answered the claim, or answer recent marks once the opening has been sent.
@@ -318,9 +340,15 @@ impl Writer {
         let asked: Vec<_> = self.group.members.iter().filter(is_asked).collect();
         for &keeper in asked.into_iter().filter(|keeper| !claim.promises.contains_key(keeper)) {
             let sightings = self.group.sightings.tell(&[keeper], claim.roll.charter.as_deref(), out.now);
-            let automatic = claim.automatic && self.takeovers.is_empty();
-            let claim =
-                message::Claim { epoch: claim.epoch, claimant: self.run, replaces, automatic, sightings };
+            let automatic = claim.automatic && self.takeovers.is_empty() && !self.is_called_back(out.now);
+            let claim = message::Claim {
+                epoch: claim.epoch,
+                claimant: self.run,
+                replaces,
+                automatic,
+                unpacks: true,
+                sightings,
+            };
             self.group.send(keeper, &Message::Claim(Tagged(claim)), out)
         }
     }
@@ -332,12 +360,14 @@ impl Writer {
         if (promise.terms.epoch, promise.terms.claimant) == (*epoch, self.run) {
             promises.insert(keeper, promise);
         }
-        let vote = |(&keeper, promise): (&NodeId, &Promise)| (keeper, promise.terms.vote.clone());
-        let votes: BTreeMap<_, Vote> = promises.iter().map(vote).collect();
+        let votes = votes(promises);
         // An order may leave out a keeper that runs and has more. Its promise is waited for, or the others copy from it.
-        let committed = self.reports.committed(out.now);
+        // If it then falls silent, only another order does without it.
+        let mandate = roll.decide(&votes);
+        let founds = matches!(mandate, Some(Mandate::Found(_)));
+        let committed = self.reports.committed(if founds { self.candidacy.ordered_at } else { out.now });
         let is_whole = promises.values().any(|promise| promise.ledger.at >= committed);
-        let (charter, may_be_put_back) = match roll.decide(&votes).filter(|_| is_whole) {
+        let (charter, may_be_put_back) = match mandate.filter(|_| is_whole) {
             Some(Mandate::Continue(charter)) => {
                 let is_seated =
                     Roll::default().is_quorum(&charter, |keeper| votes.get(&keeper).map(|vote| vote.run));
@@ -358,10 +388,8 @@ impl Writer {
         promises.values().for_each(|promise| self.expiry.inherit(promise.terms.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
-        let Some((holder, Promise { terms, mut ledger, annex, mut receipts, request_terms })) = best else {
-            return;
-        };
-        receipts.iter_mut().zip(request_terms).for_each(|((_, receipt), terms)| receipt.terms = terms);
+        let Some((holder, Promise { terms, mut ledger, annex, mut receipts, packed })) = best else { return };
+        receipts.extend(packed.unpack());
         ledger.attach(Some(annex));
         self.candidacy.tried.insert(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
@@ -376,6 +404,8 @@ impl Writer {
             self.succession.begin(epoch, charter.writer, automatic);
         }
         self.candidacy.won = epoch;
+        let before = if founds { self.active() } else { terms.vote.charter.as_ref().map(|it| it.writer) };
+        self.note_home(epoch, before, adopted.epoch.max(era_floor(era(epoch))));
         // It knows more than the keepers do of an epoch that it opened. In any other, full keepers run the clock.
         if let Some(Bequest { ages, owed, charged, .. }) =
             bequest.take_if(|left| left.epoch > self.candidacy.opened)
@@ -399,6 +429,7 @@ impl Writer {
             register,
             boarding: None,
             may_be_put_back,
+            slowest_sync: Duration::ZERO,
         }));
         self.reseat(out);
         // A keeper is counted for the opening only once it has echoed a mark.

@@ -6,6 +6,7 @@ use rankcast_topology::{Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
+use crate::{epoch::era, group::SILENCE};
 
 /// How long after its start a source waits at most, since no dead node may halt a stream. A running node's link
 /// is up well within this, even if it is long and a handshake is lost.
@@ -41,6 +42,19 @@ impl Writer {
     /// Until when a first claim waits for the mesh's word, if it does: while most keepers have heard no writer since they
     /// started. If they have a log of which the mesh shows nothing, that has restarted too, and a witness may be late.
     pub(super) fn awaits_witnesses(&self, now: Time) -> Option<Time> {
+        self.awaits_relays(now).max(self.awaits_keepers(now))
+    }
+
+    /// A source that starts under an order hears every keeper that runs before it gives up what any may hold.
+    fn awaits_keepers(&self, now: Time) -> Option<Time> {
+        let until = Some(self.started? + SILENCE + 2 * self.group.longest_round_trip())
+            .filter(|&until| now < until)?;
+        let is_ordered = self.reports.opening.is_some_and(|epoch| era(epoch) < self.group.stream.era);
+        (is_ordered && self.group.peers().any(|keeper| self.reports.report(keeper).is_none()))
+            .then_some(until)
+    }
+
+    fn awaits_relays(&self, now: Time) -> Option<Time> {
         let is_cold = || self.reports.present(now, |_, report| report.echo.is_none());
         let latest = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())? + WITNESS_TIME;
         let ColdStart { further, mesh_is_silent } = self.candidacy.cold_start;

@@ -4,14 +4,16 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
+use rangemap::RangeSet;
 use rankcast_wire::{Seq, Time, earliest};
 
 use crate::{
     group::{BEAT, Group, SILENCE},
-    message::{Ages, MAX_STAMPS},
+    message::{Ages, MAX_RUNS, MAX_STAMPS},
 };
 
 /// A writer rounds the times of its own acknowledgements up to this.
@@ -73,6 +75,8 @@ pub struct Expiry {
     kept: Stamps,
     /// Of both, for later writers.
     handed: Stamps,
+    /// See [`crate::message::Holdings::lost`].
+    lost: RangeSet<Seq>,
 }
 
 impl Expiry {
@@ -84,6 +88,15 @@ impl Expiry {
     /// The retention time has passed for everything below this number.
     pub fn due(&self) -> Seq {
         self.due.max(self.oldest())
+    }
+
+    pub fn note_lost(&mut self, lost: Vec<Range<Seq>>) {
+        self.lost.extend(lost.into_iter().filter(|run| !run.is_empty()).take(MAX_RUNS));
+        self.lost.remove(0..self.oldest());
+    }
+
+    pub fn lost(&self) -> Vec<Range<Seq>> {
+        self.lost.iter().take(MAX_RUNS).cloned().collect()
     }
 
     /// `oldest` and `due`.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use rankcast_topology::Tail;
 use rankcast_wire::{Epoch, Outbox, Time, earliest};
 
 use super::{Role, Writer, cold_start::WITNESS_TIME};
@@ -73,6 +74,17 @@ impl Failover {
         self.deposed.filter(|&(at, _)| now.since(at) < RELAPSE).map(|(_, count)| count)
     }
 
+    /// Whether it has had a quorum and a relay for long enough to take its stream back. A source that keeps losing the
+    /// stream waits twice as long each time.
+    pub fn is_well(&self, now: Time) -> bool {
+        match self.standby {
+            Standby::Ineligible => false,
+            Standby::Ready { since } | Standby::Invited { since, .. } | Standby::Succeeding { since, .. } => {
+                now.since(since) >= SILENCE * (1 << self.relapses(now).unwrap_or(0))
+            }
+        }
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         let turn = if let Standby::Invited { turn, .. } = self.standby { Some(turn) } else { None };
         earliest([self.next_keep_alive, turn])
@@ -100,7 +112,9 @@ impl Writer {
             let is_fit = self.has_lost_log() || self.is_fit(out.now);
             (self.failover.next_keep_alive, self.failover.said_fit) =
                 (Some(out.now + gap), is_fit.then_some(out.now));
-            let message = Message::KeepAlive { epoch: self.candidacy.claimed, is_fit };
+            let epoch = self.candidacy.claimed;
+            let message =
+                Message::KeepAlive { epoch, is_fit, stands_in_for: Tail(self.failback.home(epoch)) };
             self.group.peers().for_each(|keeper| self.group.hurry(keeper, &message, out));
         }
     }
@@ -135,9 +149,10 @@ impl Writer {
         let is_own = |fence: Fence| {
             fence.source == Some(self.group.me) && (opening..=self.candidacy.claimed).contains(&fence.epoch)
         };
-        let is_invited = self
-            .reports
-            .present(now, |keeper, report| self.reports.invites(keeper) || is_own(report.state.fence));
+        let is_invited = self.is_called_back(now)
+            || self
+                .reports
+                .present(now, |keeper, report| self.reports.invites(keeper) || is_own(report.state.fence));
         // Keepers that have only just come within reach may have been out of the writer's too.
         let first_turn = || (since + SILENCE).max(now + self.delay(replaces, now));
         self.failover.standby = match is_invited.then(|| turn.unwrap_or_else(first_turn)) {

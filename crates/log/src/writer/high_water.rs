@@ -1,6 +1,8 @@
 //! The highest epoch and number that a source knows to have been used, on its own disk. Keepers whose disks have all been
 //! lost or put back cannot tell, and would have those numbers used again.
 //!
+//! It also notes whom the writer stands in for, which must outlast a power cut.
+//!
 //! Only an epoch's first batch waits for this file, and a source works without it.
 
 use std::time::Duration;
@@ -14,13 +16,14 @@ use rankcast_wire::{
 use crate::{
     entry::{frame, open_frame},
     group::{Group, SILENCE},
+    message::StandIn,
 };
 
 /// A busy stream is noted this often, which spares a small disk. Shorter spells are noted as soon as they end.
 const PERIOD: Duration = Duration::from_secs(1);
 const SAVES_AT_ONCE: u64 = 64;
 /// More than the file holds.
-const MAX_BYTES: usize = 64;
+const MAX_BYTES: usize = 128;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -65,7 +68,14 @@ impl HighWater {
 
     /// Reads the file at first, and from then on keeps it up with `epoch` and `next`. While more is `committing`, a save
     /// is outdated before it ends, and only takes time from the commits.
-    pub fn follow(&mut self, (epoch, next): (Epoch, Seq), committing: bool, group: &Group, out: &mut Outbox) {
+    pub fn follow(
+        &mut self,
+        (epoch, next): (Epoch, Seq),
+        stand_in: Option<StandIn>,
+        committing: bool,
+        group: &Group,
+        out: &mut Outbox,
+    ) {
         let due = next > self.saved && (!committing || out.now >= self.saved_at + PERIOD);
         if self.phase == Phase::Unread {
             self.phase = Phase::Reading(out.now + SILENCE);
@@ -74,13 +84,21 @@ impl HighWater {
             (self.phase, self.noting, self.saved_at) = (Phase::Saving(next), epoch, out.now);
             out.disk(
                 0,
-                Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next, epoch)) },
+                Op::Replace {
+                    file: file(group),
+                    bytes: frame(&(group.mesh.deployment, next, epoch, stand_in)),
+                },
             );
         }
     }
 
     /// Takes the disk's answer. Returns what earlier runs noted, when that has been read.
-    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<(Epoch, Seq)> {
+    pub fn done(
+        &mut self,
+        done: Done,
+        group: &mut Group,
+        out: &mut Outbox,
+    ) -> Option<(Epoch, Seq, Option<StandIn>)> {
         self.noted = self.noting;
         match (std::mem::replace(&mut self.phase, Phase::Idle), done.result) {
             (Phase::Saving(next), Ok(_)) => self.saved = next,
@@ -93,7 +111,8 @@ impl HighWater {
                 if deployment == group.mesh.deployment {
                     // Releases before 0.4.0 noted no epoch.
                     (self.noted, self.saved) = (decode(&rest).unwrap_or(0), next);
-                    return Some((self.noted, next));
+                    let stand_in = decode::<(Epoch, Option<StandIn>)>(&rest).and_then(|(_, it)| it);
+                    return Some((self.noted, next, stand_in));
                 }
             }
             // A new source has no file.

@@ -165,6 +165,11 @@ impl Intake {
         self.queue.len() == 0
     }
 
+    /// The publishers whose requests have not been taken up.
+    pub fn publishers(&self) -> impl Iterator<Item = &str> {
+        self.queue.publishers()
+    }
+
     /// Whether the next request need not wait for `admission`: a question, or a lone batch among others' jobs.
     pub fn may_go_early(&mut self, admission: &Admission) -> bool {
         self.queue.next().is_some_and(|(next, is_lone)| {

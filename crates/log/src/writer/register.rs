@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankcast_wire::{Epoch, RequestTerms, Seq};
 
-use crate::ledger::{Ledger, Receipt};
+use crate::{
+    ledger::{Ledger, Receipt},
+    receipts::REMEMBERED,
+};
 
-/// How many of the latest batches are remembered one by one.
-const MAX_RECEIPTS: usize = 16_384;
-/// So are this many of each publisher's, which is all that one call can leave in doubt.
+/// Beside the [`REMEMBERED`] batches it knows this many of each publisher's, which is all that one call can leave in doubt.
 const IN_DOUBT: usize = 4096;
 /// Where over 256 publishers have sent that many, they share this many, in 40 MB...
 const ALL_IN_DOUBT: usize = 1 << 20;
@@ -77,7 +78,7 @@ impl Register {
         let each = (ALL_IN_DOUBT / busy.max(1)).clamp(LEAST_IN_DOUBT, IN_DOUBT);
         self.receipts.retain(|publisher, own| {
             let kept = if self.ledger.publishers.contains_key(publisher) { each } else { 0 };
-            let old = own.partition_point(|it| it.nth + MAX_RECEIPTS < self.count);
+            let old = own.partition_point(|it| it.nth + REMEMBERED < self.count);
             own.drain(..old.min(own.len().saturating_sub(kept)));
             own.shrink_to(2 * own.len());
             !own.is_empty()
@@ -146,21 +147,21 @@ mod tests {
             count(register)
         };
         send(register, "away", 10_000);
-        send(register, "busy", 3 * MAX_RECEIPTS as u64);
+        send(register, "busy", 3 * REMEMBERED as u64);
         let first = 10_001 - IN_DOUBT as u64;
         assert_eq!(
             register.standing("away", first),
             Standing::Logged(Some((first, first.to_le_bytes(), RequestTerms::default())))
         );
-        assert_eq!(held(register), MAX_RECEIPTS + IN_DOUBT);
+        assert_eq!(held(register), REMEMBERED + IN_DOUBT);
         send(register, "away", IN_DOUBT as u64);
-        assert_eq!(held(register), MAX_RECEIPTS);
+        assert_eq!(held(register), REMEMBERED);
 
         // Those of a displaced id go with it.
         (0..3000).for_each(|run| send(register, &format!("tmp~{run}"), 10));
         register.sweep();
         let displaced = register.receipts.iter().filter(|(publisher, _)| register.last(publisher) == 0);
         let displaced = displaced.flat_map(|(_, own)| own);
-        assert!(displaced.clone().all(|it| it.nth + MAX_RECEIPTS >= register.count) && displaced.count() > 0);
+        assert!(displaced.clone().all(|it| it.nth + REMEMBERED >= register.count) && displaced.count() > 0);
     }
 }

@@ -1,25 +1,18 @@
 //! What a source has heard from its keepers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankcast_topology::NodeId;
 use rankcast_wire::{
     Epoch, Time,
-    charter::{Charter, Roll, Vote},
+    charter::{Charter, Majority, Roll, Vote},
 };
 
 use crate::{
     epoch::{Fence, Position},
     group::{Group, SILENCE},
-    message::{News, Report, Serial},
+    message::{MoreNews, News, Report, Serial, StandIn},
 };
-
-/// The highest value that a majority of the listed keepers' number has reached.
-fn of_majority<T: Ord>(values: impl Iterator<Item = T>, group: &Group) -> Option<T> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.into_iter().nth_back(group.quorum() - 1)
-}
 
 /// Whose word a writer needs: its latest charter, and what it had heard before it claimed its epoch.
 pub struct Electorate {
@@ -40,6 +33,8 @@ struct Heard {
 #[derive(Default)]
 pub struct Reports {
     heard: BTreeMap<NodeId, Heard>,
+    /// What followed each one's last news.
+    more: BTreeMap<NodeId, MoreNews>,
     /// When each last reported a disk that answers reads.
     served: BTreeMap<NodeId, Time>,
     /// The most that a majority has reported to be committed, and when a keeper that can serve all that last reported.
@@ -73,8 +68,8 @@ impl Reports {
         let last = || self.heard.remove(&keeper).map(|last| (last.vote, last.invites));
         let (vote, invites) = news.map(|news| (news.vote, news.invites)).or_else(last).unwrap_or_default();
         self.heard.insert(keeper, Heard { report, vote, invites, at: now });
-        let commits = group.members.iter().filter_map(|&keeper| Some(self.report(keeper)?.state.commit));
-        self.acknowledged = self.acknowledged.max(of_majority(commits, group).unwrap_or_default());
+        let committed = self.majority(group).reached(|keeper| Some(self.report(keeper)?.state.commit));
+        self.acknowledged = self.acknowledged.max(committed.unwrap_or_default());
         if serves && commit >= self.acknowledged {
             self.held = now;
         }
@@ -121,10 +116,32 @@ impl Reports {
         self.heard.get(&keeper).is_some_and(|heard| heard.invites)
     }
 
+    pub fn hear_more(&mut self, keeper: NodeId, more: MoreNews) {
+        self.more.insert(keeper, more);
+    }
+
+    pub fn stand_in(&self, keeper: NodeId) -> Option<StandIn> {
+        self.more.get(&keeper)?.stand_in
+    }
+
+    /// How long the quickest quorum takes for a sync, if that is slow.
+    pub fn slow_sync(&self, of: &Electorate, now: Time) -> Duration {
+        let time = |keeper, _: &Report| Some(Reverse(self.more.get(&keeper)?.slow_sync));
+        self.reached(of, now, time).and_then(|Reverse(time)| time).unwrap_or_default()
+    }
+
     /// Since when a majority has been heard that can serve every batch, whether or not it counts.
     pub fn majority_served(&self, group: &Group) -> Option<Time> {
-        let served = group.members.iter().filter_map(|keeper| self.served.get(keeper).copied());
-        Some(of_majority(served, group)?.min(self.held))
+        Some(self.majority(group).reached(|keeper| self.served.get(&keeper).copied())?.min(self.held))
+    }
+
+    fn majority<'a>(&'a self, group: &'a Group) -> Majority<'a> {
+        group.majority(self.heard.values().map(|heard| &heard.vote))
+    }
+
+    /// The keepers that are heard, and have no vote.
+    pub fn read_only(&self, now: Time) -> Vec<NodeId> {
+        self.recent(now).filter(|(_, heard)| !heard.report.state.sound).map(|(keeper, _)| keeper).collect()
     }
 
     fn recent(&self, now: Time) -> impl Iterator<Item = (NodeId, &Heard)> {
@@ -164,9 +181,9 @@ impl Reports {
             .max()
     }
 
-    /// The most that a keeper which is heard knows to be committed, whether or not it counts.
-    pub fn committed(&self, now: Time) -> Position {
-        self.recent(now).map(|(_, heard)| heard.report.state.commit).max().unwrap_or_default()
+    /// The most that a keeper which was heard at this time or later knows to be committed, whether or not it counts.
+    pub fn committed(&self, since: Time) -> Position {
+        self.recent(since).map(|(_, heard)| heard.report.state.commit).max().unwrap_or_default()
     }
 
     /// Of the other keepers that are heard, the one with the best log.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, majority_of};
 use rankcast_wire::{
     Time,
     charter::{Charter, Run, Seats},
@@ -16,6 +16,20 @@ use crate::group::{Group, SILENCE};
 const LAPSE: Duration = Duration::from_secs(2);
 /// A keeper that stays over [`SILENCE`] behind is seated after so many rounds all the same. The others commit without it.
 const MAX_ROUNDS: u32 = 4;
+
+/// A seated keeper that takes this long to sync what others have committed is as good as away: after a restart of any other,
+/// every commit would wait for its backlog (rule 4).
+const LAG: Duration = LAPSE.saturating_add(SILENCE);
+
+/// How closely a keeper follows the commits.
+#[derive(Clone, Copy)]
+struct Pace {
+    /// It is to reach this entry, which was committed at `since`.
+    target: u64,
+    since: Time,
+    /// It fell [`LAG`] behind while it had a seat, and has not been within half of that since.
+    is_slow: bool,
+}
 
 /// How far a run without a seat has come.
 enum Progress {
@@ -40,6 +54,7 @@ pub struct Seating {
     /// Since when each member, or the run in its seat, has been away while a quorum was not.
     away: BTreeMap<NodeId, Time>,
     candidates: BTreeMap<NodeId, (Run, Progress)>,
+    paces: BTreeMap<NodeId, Pace>,
     /// The seats that it wants next, and since when.
     proposal: Option<(Seats, Time)>,
     /// It has begun a change in this epoch, so a joint charter is not one that it inherited.
@@ -66,6 +81,7 @@ impl Seating {
         let since = |&keeper: &NodeId| (keeper, self.away.get(&keeper).copied().unwrap_or(now));
         self.away = group.members.iter().filter(is_away).map(since).collect();
 
+        self.follow_paces(pipeline, reports, now);
         pipeline.audience = self.audience(&charter, reports, group, now);
         self.follow_candidates(pipeline, reports, now);
 
@@ -114,11 +130,33 @@ impl Seating {
         self.away.get(&keeper).is_some_and(|&since| now.since(since) >= LAPSE)
     }
 
+    fn is_slow(&self, keeper: NodeId) -> bool {
+        self.paces.get(&keeper).is_some_and(|pace| pace.is_slow)
+    }
+
+    fn follow_paces(&mut self, pipeline: &Pipeline, reports: &Reports, now: Time) {
+        let follow = |&keeper: &NodeId| {
+            let state = reports.sound(keeper, now)?.state;
+            let anew = Pace { target: pipeline.committed, since: now, is_slow: false };
+            let pace = self.paces.get(&keeper).copied().filter(|_| pipeline.next.is_some()).unwrap_or(anew);
+            let (lag, is_seated) =
+                (now.since(pace.since), pipeline.electorate.charter.seats.holds(keeper, state.run));
+            Some(match state.tip.epoch == pipeline.epoch && state.tip.index >= pace.target {
+                true => (keeper, Pace { is_slow: pace.is_slow && lag >= LAG / 2, ..anew }),
+                false => (keeper, Pace { is_slow: pace.is_slow || (is_seated && lag >= LAG), ..pace }),
+            })
+        };
+        self.paces = pipeline.audience.iter().filter_map(follow).collect();
+    }
+
     /// The listed keepers, the spares that have seats, and enough others for the listed ones that are gone.
     fn audience(&self, charter: &Charter, reports: &Reports, group: &Group, now: Time) -> Vec<NodeId> {
         let listed = &group.stream.keepers;
         let is_heard = |keeper| reports.sound(keeper, now).is_some();
-        let gone = listed.iter().filter(|&&keeper| self.has_lapsed(keeper, now) && !is_heard(keeper)).count();
+        let gone = listed
+            .iter()
+            .filter(|&&keeper| self.is_slow(keeper) || (self.has_lapsed(keeper, now) && !is_heard(keeper)))
+            .count();
         let spares = group.members.iter().copied().filter(|keeper| !listed.contains(keeper));
         let (seated, free): (Vec<_>, Vec<_>) = spares.partition(|&spare| charter.names(spare));
         let called =
@@ -161,12 +199,16 @@ impl Seating {
             |keeper| self.candidates.get(&keeper).filter(|it| matches!(it.1, Progress::Ready)).map(|it| it.0);
         let kept = |keeper| present.runs.get(&keeper).copied().filter(|_| !self.has_lapsed(keeper, now));
         let mut members = group.members.clone();
+        members.retain(|&member| !self.is_slow(member));
         members.sort_by_key(|member| {
             !group.stream.keepers.contains(member) && !present.runs.contains_key(member)
         });
         let usable = members.into_iter().filter_map(|keeper| Some((keeper, ready(keeper).or(kept(keeper))?)));
         let runs: BTreeMap<_, _> = usable.take(group.stream.keepers.len()).collect();
         // Lost seats never lower the number of copies, and joiners raise it only once they have seats.
-        Seats { need: present.need.min(group.quorum()).max(runs.len() / 2 + 1), runs }
+        Seats {
+            need: present.need.min(majority_of(group.stream.keepers.len())).max(majority_of(runs.len())),
+            runs,
+        }
     }
 }

@@ -38,6 +38,11 @@ impl<T: Waiting> Turns<T> {
         self.len
     }
 
+    /// The publishers that have requests waiting.
+    pub fn publishers(&self) -> impl Iterator<Item = &str> {
+        self.flows.iter().filter(|(_, flow)| !flow.requests.is_empty()).map(|(publisher, _)| &publisher[..])
+    }
+
     pub fn push(&mut self, publisher: &str, request: T) {
         if !self.flows.contains_key(publisher) {
             self.flows.insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0 });

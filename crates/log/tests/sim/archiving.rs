@@ -15,6 +15,7 @@ use crate::{
     checker::{Survivor, check_converged},
     keeping::contents,
     publisher::{Load, publish},
+    restoring::split,
     world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
 };
 
@@ -140,6 +141,11 @@ fn disks_that_others_fill_give_up_the_archive_and_publishing_goes_on() {
         assert!(load.acknowledged() > before);
     }
     load.finish(world);
+    // Each keeps as many due batches as it has room for, and all the others.
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+    check_hold_all(world, &KEEPERS);
+    world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(0));
+    world.run(ms(500));
     check_converged(world, SOURCE);
 }
 
@@ -152,8 +158,6 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
     world.start(KEEPER + 1);
     load.run(1000, world);
     assert!(world.keeper(KEEPER + 1).unwrap().counts());
-    let [new, old] = [KEEPER + 1, KEEPER + 2].map(|host| world.hosts[host].disk.used());
-    assert!(new < old / 4, "it copied {new} of {old} B");
     world.kill(KEEPER + 2);
     load.run(5000, world);
     world.start(KEEPER + 2);
@@ -161,11 +165,17 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
     assert_eq!(oldest(world), 1);
     check_hold_all(world, &[KEEPER + 2]);
 
+    check_hold_all(world, &[KEEPER + 1]);
+
     // Receivers are told of what is gone with the last that held it.
-    world.kill(KEEPER + 2);
-    load.run(10_500, world);
+    world.hosts[KEEPER + 1].disk.capacity = Some(3_000_000);
+    load.run(5000, world);
+    assert_eq!(oldest(world), 1);
+    world.wipe(KEEPER + 2);
+    world.start(KEEPER + 2);
+    load.run(2000, world);
     assert!(oldest(world) > 1);
-    check_hold_all(world, &[KEEPER, KEEPER + 1]);
+    check_hold_all(world, &KEEPERS);
 }
 
 #[test]
@@ -265,33 +275,158 @@ fn segments_of_tiny_batches_stay_of_one_size_while_none_is_removed() {
     assert!(longest < 200_000, "{longest} B");
 }
 
-/// Expiry is one mark, so to pass that batch it would have to give up the sound ones before it.
-#[test]
-#[should_panic(expected = "known bug: a subscriber waits")]
-fn an_archived_batch_that_is_damaged_at_every_keeper_is_given_up_with_no_operator() {
-    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+/// Publishes a batch among others, lets it become due, and returns its number.
+fn archive_a_marked_batch(world: &mut World, load: &mut Load) -> Seq {
     load.run(2000, world);
     load.finish(world);
     let seq = world.extent(SOURCE).unwrap().next;
     let publish = Publish { payload: vec![7; 4000].into(), ..publish("marked", 1) };
     world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
-    world.run(2 * RETENTION);
-    for host in KEEPERS {
+    world.run(ms(20));
+    load.run(2 * RETENTION.as_millis() as u64, world);
+    seq
+}
+
+/// Damages every copy of the marked batch at these keepers, and then asks one for it now and then.
+fn damage_marked(world: &mut World, hosts: &[usize], seq: Seq) {
+    for &host in hosts {
         let disk = &mut world.hosts[host].disk;
         let batch = contents(disk).windows(4000).position(|bytes| bytes == [7; 4000]).unwrap();
         disk.damage(8 * batch as u64);
     }
-    for _ in 0..20 {
-        KEEPERS.into_iter().for_each(|host| world.read(host, seq..seq + 1));
+    for _ in 0..3 {
+        world.read(hosts[0], seq..seq + 1);
         world.run(ms(1000));
     }
+}
+
+#[test]
+fn an_archived_batch_that_is_damaged_at_every_keeper_is_given_up_with_no_operator() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    let seq = archive_a_marked_batch(world, load);
+    damage_marked(world, &KEEPERS, seq);
     assert!(KEEPERS.into_iter().all(|host| world.alarmed(host, "disk_damaged")));
-    let unaided = world.extent(KEEPER).unwrap();
-    assert_eq!(unaided.oldest, 1);
-    world.amend(|topology| {
-        topology.extensions.keeping.entry(STREAM).or_default().expire_before = Some(seq + 1)
-    });
+    let lost = Vec::from_iter(Some(seq..seq + 1));
+    assert_eq!([world.writer(SOURCE).unwrap().lost(), world.keeper(KEEPER).unwrap().lost()], [&lost[..]; 2]);
+    assert_eq!(oldest(world), 1);
+    assert!([seq - 1, seq + 1].into_iter().all(|seq| Survivor::of(world, KEEPER).serves(seq)));
+    world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().expire_before = Some(seq));
     world.run(ms(500));
     assert_eq!(oldest(world), seq + 1);
-    assert!(unaided.voids.iter().any(|void| void.contains(&seq)), "known bug: a subscriber waits");
+}
+
+#[test]
+fn an_archived_batch_outlasts_damage_at_each_keeper_in_turn() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    let seq = archive_a_marked_batch(world, load);
+    [KEEPERS; 2].concat().into_iter().for_each(|host| damage_marked(world, &[host], seq));
+    check_keep_all(world, load);
+}
+
+/// Checks that nothing has expired, and that each keeper comes to serve every batch.
+fn check_keep_all(world: &mut World, load: &mut Load) {
+    load.run(15_000, world);
+    load.finish(world);
+    assert_eq!((oldest(world), world.writer(SOURCE).unwrap().lost()), (1, Vec::new()));
+    check_converged(world, SOURCE);
+}
+
+fn with_an_archive() -> (World, Load) {
+    let (mut world, mut load) = (keeping(12, 600, None), Load::new());
+    load.run(15_000, &mut world);
+    (world, load)
+}
+
+#[test]
+fn due_batches_outlast_a_long_reboot_a_new_disk_or_a_full_disk_at_each_keeper_in_turn() {
+    let faults: [fn(&mut World, usize); 3] =
+        [World::cut_power, World::wipe, |world, host| world.hosts[host].disk.capacity = Some(0)];
+    for fault in faults {
+        let (world, load) = &mut with_an_archive();
+        for host in KEEPERS {
+            fault(world, host);
+            load.run(12_000, world);
+            world.hosts[host].disk.capacity = None;
+            world.start(host);
+            load.run(8000, world);
+        }
+        check_keep_all(world, load);
+    }
+}
+
+#[test]
+fn due_batches_outlast_syncs_that_fail_at_every_keeper_at_once() {
+    let (world, load) = &mut with_an_archive();
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.failing_syncs = Some(1));
+    load.run(15_000, world);
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.failing_syncs = None);
+    check_keep_all(world, load);
+}
+
+/// The last keeper alone has room for the oldest batches.
+fn with_one_holder() -> (World, Load) {
+    let (mut world, mut load) = with_an_archive();
+    [KEEPER, KEEPER + 1].into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(3_000_000));
+    load.run(25_000, &mut world);
+    assert!(!Survivor::of(&mut world, KEEPER).serves(1));
+    (world, load)
+}
+
+#[test]
+fn what_one_keeper_alone_holds_outlasts_its_dead_links_and_its_long_reboots() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.cut.extend([(KEEPER, KEEPER + 2), (KEEPER + 2, KEEPER)]),
+        |world| {
+            world
+                .cut
+                .extend([KEEPER, KEEPER + 1].into_iter().flat_map(|it| [(it, KEEPER + 2), (KEEPER + 2, it)]))
+        },
+        |world| world.cut_power(KEEPER + 2),
+    ];
+    for fault in faults {
+        let (world, load) = &mut with_one_holder();
+        for _ in 0..2 {
+            fault(world);
+            load.run(12_000, world);
+            world.cut.clear();
+            world.start(KEEPER + 2);
+            load.run(3000, world);
+        }
+        assert_eq!(oldest(world), 1);
+        assert!(Survivor::of(world, KEEPER + 2).serves(1));
+    }
+}
+
+#[test]
+fn a_keeper_and_a_spare_that_are_cut_off_together_expire_nothing() {
+    let (spare, (world, load)) = (KEEPER + 3, &mut with_one_holder());
+    let node = world.hosts[spare].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![node]));
+    (world.hosts[spare].mesh, world.hosts[spare].disk.capacity) = (world.mesh.clone(), Some(3_000_000));
+    world.start(spare);
+    world.kill(KEEPER);
+    load.run(5000, world);
+    assert!(world.seated(SOURCE).contains(&spare));
+    world.start(KEEPER);
+    load.run(1000, world);
+    split(world, &[KEEPER, spare]);
+    load.run(12_000, world);
+    assert_eq!(oldest(world), 1);
+}
+
+#[test]
+fn a_dead_keeper_does_not_hold_back_the_notice_for_what_it_would_have_had_no_room_for() {
+    let (world, load) = (&mut keeping(9, 600, Some(3)), &mut Load::new());
+    load.run(8000, world);
+    world.kill(KEEPER);
+    load.run(40_000, world);
+    assert!(oldest(world) > 1);
+}
+
+#[test]
+fn a_nearly_empty_disk_keeps_due_batches_though_it_is_small_beside_the_declared_rate() {
+    let (world, load) = (&mut keeping(9, 600, None), &mut Load::new());
+    world.order(|stream| (stream.rate, stream.batch_bytes) = (600, 48_000));
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(200_000_000));
+    check_keep_all(world, load);
 }

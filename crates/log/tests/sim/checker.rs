@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_log::Keeper;
+use rankcast_log::{Keeper, Writer};
 use rankcast_topology::Hash;
 use rankcast_wire::{
     Action, BatchInfo, Flight, Lane, Outbox, Seq, Time, batch_hash,
@@ -136,13 +136,14 @@ impl Survivor {
 /// Checks that the keepers agree with `writer`, and that each serves all that has not expired.
 pub fn check_converged(world: &mut World, writer: usize) {
     let extent = world.extent(writer).expect("there is a writer");
+    let lost = world.writer(writer).map(Writer::lost).unwrap_or_default();
     for host in world.keepers() {
         assert!(world.keeper(host).is_some_and(Keeper::counts), "keeper {host} does not count");
         let theirs = world.extent(host).unwrap();
         assert_eq!((theirs.next, &theirs.voids), (extent.next, &extent.voids), "keeper {host} differs");
         let (mut survivor, mut seq) = (Survivor::of(world, host), extent.oldest);
         while seq < extent.next {
-            if let Some(void) = extent.voids.iter().find(|void| void.contains(&seq)) {
+            if let Some(void) = extent.voids.iter().chain(&lost).find(|void| void.contains(&seq)) {
                 seq = void.end;
                 continue;
             }

@@ -1,7 +1,10 @@
 //! Standbys that take over by themselves.
 
 use rankcast_topology::Failover;
-use rankcast_wire::{Event, api::Request};
+use rankcast_wire::{
+    Event,
+    api::{Answer, Outcome, Publish, Request},
+};
 
 use crate::{
     keeping::{busy, finish, flows},
@@ -11,14 +14,14 @@ use crate::{
     world::{KEEPER, SOURCE, STANDBY, World, ms},
 };
 
-fn automatic(size: usize) -> (World, Load) {
+pub fn automatic(size: usize) -> (World, Load) {
     let (mut world, mut load) = busy(size);
     world.amend(|topology| topology.extensions.failover = Failover::Auto);
     load.run(1500, &mut world);
     (world, load)
 }
 
-fn epoch(world: &World, host: usize) -> Option<u64> {
+pub fn epoch(world: &World, host: usize) -> Option<u64> {
     world.writer(host)?.epoch()
 }
 
@@ -189,4 +192,41 @@ fn a_standby_does_not_go_on_with_a_log_that_the_writer_knows_to_be_lost() {
     load.run(10_000, world);
     assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
     assert_eq!(epoch(world, STANDBY), None);
+}
+
+#[test]
+fn a_new_writer_knows_the_number_of_each_of_the_last_16384_batches() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| (stream.rate, stream.batch_bytes) = (50_000, 20));
+    world.run(ms(1000));
+    let tiny = |request| Publish { payload: "x".into(), ..publish("p", request) };
+    for request in 1..=16_384 {
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: tiny(request) });
+        world.run(ms(1) / 40);
+    }
+    world.run(ms(200));
+    take_over(world);
+    for request in [1, 5000, 16_383] {
+        let answer = world.call(STANDBY, |ticket| Request::Publish { ticket, publish: tiny(request) });
+        assert!(
+            matches!(answer, Answer::Outcome(Outcome::Committed(seq)) if seq == Some(request)),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_writer_that_restarts_on_slow_disks_opens_its_first_epoch_and_is_not_deposed() {
+    for (seed, is_automatic) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (world, load) = &mut if is_automatic { automatic(3) } else { busy(3) };
+        // A group takes an append and a sync, which come to a second on average.
+        world.keepers().into_iter().for_each(|host| world.hosts[host].disk_delay = 1_000_000);
+        load.run(5000 + 300 * seed, world);
+        world.kill(SOURCE);
+        world.start(SOURCE);
+        let before = world.checker.released.len();
+        load.run(13_000, world);
+        assert_eq!([SOURCE, STANDBY].map(|it| epoch(world, it)), [Some(2), None]);
+        assert!(world.checker.released.len() > before);
+    }
 }

@@ -267,3 +267,28 @@ fn a_change_of_seats_that_no_keeper_heard_of_does_not_halt_a_quorum_of_the_old_s
         }
     }
 }
+
+#[test]
+fn a_keeper_that_lags_loses_its_seat_so_that_another_may_restart() {
+    for size in [3, 5] {
+        let ([a, b, c, spare], (world, load)) = (keepers(), &mut busy(size));
+        world.relist(&[a, b, c]);
+        load.run(1000, world);
+        // It answers every mark, and its disk takes 4 s for each group.
+        let lag = |world: &mut World, load: &mut Load, millis| {
+            world.hosts[a].disk_free = world.now + ms(4100);
+            load.run(millis, world);
+        };
+        lag(world, load, 3900);
+        assert_eq!(world.seated(SOURCE), [b, c, spare][..if size == 3 { 2 } else { 3 }]);
+        load.run(4000, world);
+        assert_eq!(world.seated(SOURCE), [a, b, c]);
+
+        lag(world, load, 3400);
+        world.cut_power(b);
+        world.start(b);
+        let began = world.now;
+        load.run(400, world);
+        assert!(offer(world, SOURCE, "p", 1).is_some() && world.now.since(began) < ms(600));
+    }
+}

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, NodeId, Tagged};
-use rankcast_wire::{Counter, DRIFT, Epoch, Outbox, StreamClock, Time, decode, encode};
+use rankcast_wire::{Counter, DRIFT, Epoch, Outbox, StreamClock, Time, charter::Majority, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::stamper::Stamper;
@@ -262,12 +262,12 @@ impl Clock {
         self.known.iter_mut().filter(|_| has_stopped).for_each(|(known, _)| known.watched = told.most);
     }
 
-    /// Takes the answer of one of so many `keepers` to the poll that began at `polled`.
+    /// Takes a keeper's answer to the poll that began at `polled`.
     pub fn answered(
         &mut self,
         link: LinkId,
         keeper: NodeId,
-        keepers: usize,
+        majority: Majority,
         told: Option<Bounds>,
         polled: Time,
         out: &mut Outbox,
@@ -290,7 +290,7 @@ impl Clock {
                 _ = remembers.insert(keeper, told.is_some())
             }
             Duty::Leads(writer) => {
-                writer.answered(keeper, keepers, told, polled, out.now);
+                writer.answered(keeper, majority, told, polled, out.now);
                 if let Some(stamps) = writer.stamps(out.now) {
                     self.lag = self.lag.min(writer.clock.at(out.now).since(stamps.at(out.now)));
                 }
@@ -299,19 +299,20 @@ impl Clock {
         }
     }
 
-    /// Settles on a clock, if it has heard enough of so many `keepers`. A majority that remembers one has the latest
+    /// Settles on a clock, if it has heard enough keepers. A majority that remembers one has the latest
     /// writer's. Failing that any keeper may be the last who does, so it waits for all while it is `patient`. If nobody
     /// does, it starts the one that is `inherited`, or else a new one.
     pub fn settle(
         &mut self,
-        keepers: usize,
+        majority: Majority,
         patient: bool,
         inherited: Option<Bounds>,
         out: &mut Outbox,
     ) -> bool {
         let Duty::Seeks { epoch, ref remembers, .. } = self.duty else { return false };
-        let (heard, sure) = (remembers.len(), remembers.values().filter(|&&it| it).count());
-        if !(2 * sure > keepers || heard >= keepers || (2 * heard > keepers && !patient)) {
+        let is_heard = |keeper| remembers.contains_key(&keeper);
+        let is_sure = majority.passes(|keeper| remembers.get(&keeper) == Some(&true));
+        if !(is_sure || (majority.passes(is_heard) && (!patient || majority.keepers().all(is_heard)))) {
             return false;
         }
         let known = self.bounds(out.now).unwrap_or_else(|| {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::NodeId;
-use rankcast_wire::{DRIFT, StreamClock, Time};
+use rankcast_wire::{DRIFT, StreamClock, Time, charter::Majority};
 
 use super::clock::{Bounds, LEAST_STOP, MEMO_ERROR};
 
@@ -49,11 +49,11 @@ impl Stamper {
         Some(StreamClock { ahead: ahead.saturating_sub(MEMO_ERROR.as_micros() as i64), ..self.clock })
     }
 
-    /// Takes the answer of one of so many `keepers` to the poll that began at `polled`.
+    /// Takes a keeper's answer to the poll that began at `polled`.
     pub fn answered(
         &mut self,
         keeper: NodeId,
-        keepers: usize,
+        majority: Majority,
         told: Option<Bounds>,
         polled: Time,
         now: Time,
@@ -64,9 +64,7 @@ impl Stamper {
         // A slow answer takes nothing from a quicker one, unless it proves that the keeper has lost time.
         let before = before.filter(|&before| before <= lead(told.least, polled));
         self.held.insert(keeper, before.into_iter().fold(lead(told.least, now), i64::max));
-        let mut held = Vec::from_iter(self.held.values().copied());
-        held.sort_unstable();
-        self.quorum = held.into_iter().nth_back(keepers / 2).or(self.quorum);
+        self.quorum = majority.reached(|keeper| self.held.get(&keeper).copied()).or(self.quorum);
     }
 
     /// Rule 6. Returns whether the keepers must be asked anew.

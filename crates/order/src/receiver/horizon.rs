@@ -22,11 +22,21 @@ pub(super) struct Horizon {
     due: Option<Verified<Head>>,
     /// The head with the latest void.
     voids: Option<Verified<Head>>,
+    /// The last head that has told of batches which no keeper has.
+    lost: Option<Verified<Head>>,
 }
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { next: 1, acknowledged: (1, 0, Time(0)), end: (1, 0), expiry: None, due: None, voids: None }
+        Self {
+            next: 1,
+            acknowledged: (1, 0, Time(0)),
+            end: (1, 0),
+            expiry: None,
+            due: None,
+            voids: None,
+            lost: None,
+        }
     }
 
     pub fn head(&mut self, head: &Verified<Head>, now: Time) {
@@ -44,6 +54,9 @@ impl Horizon {
         }
         if head.due() > self.first(true) {
             self.due = Some(head.clone());
+        }
+        if head.tail.lost.iter().any(|run| run.end > self.oldest() && !self.lost().contains(run)) {
+            self.lost = Some(head.clone());
         }
         let end = |voids: &[Range<Seq>]| voids.iter().map(|void| void.end).max();
         if end(&head.extent.voids) > end(self.voids()) {
@@ -90,13 +103,19 @@ impl Horizon {
         &self.voids()[self.voids().partition_point(|void| void.end <= self.oldest())..]
     }
 
+    /// See [`crate::HeadTail::lost`].
+    pub fn lost(&self) -> &[Range<Seq>] {
+        self.lost.as_ref().map_or(&[], |head| &head.tail.lost)
+    }
+
+    /// Whether the log has no batch of this number to ask for, though it may have earlier ones.
     pub fn is_void(&self, seq: Seq) -> bool {
-        self.voids().iter().any(|void| void.contains(&seq))
+        self.voids().iter().chain(self.lost()).any(|void| void.contains(&seq))
     }
 
     /// The runs of `seqs` that are not void.
     pub fn used(&self, seqs: Range<Seq>) -> Vec<Range<Seq>> {
-        RangeSet::from_iter(self.voids().iter().filter(|void| !void.is_empty()).cloned())
+        RangeSet::from_iter(self.voids().iter().chain(self.lost()).filter(|void| !void.is_empty()).cloned())
             .gaps(&seqs)
             .collect()
     }
@@ -108,6 +127,9 @@ impl Horizon {
             return Some((void.end, cause, self.voids.as_ref()?));
         }
         let first = self.first(timely);
+        if let Some(lost) = self.lost().iter().find(|lost| seq >= first && lost.contains(&seq)) {
+            return Some((lost.end, GapCause::Expired, self.lost.as_ref()?));
+        }
         let expiry = if timely { &self.due } else { &self.expiry }.as_ref().filter(|_| seq < first)?;
         let voids = self.voids().iter().map(|void| void.start).filter(|&start| start > seq);
         Some((voids.fold(first, Seq::min), GapCause::Expired, expiry))

@@ -337,7 +337,11 @@ impl Subscriptions {
             ) {
                 if cause == GapCause::Expired {
                     self.losses.expired(
-                        seqs.start..seqs.end.min(horizon.oldest()),
+                        if horizon.is_void(seqs.start) {
+                            seqs
+                        } else {
+                            seqs.start..seqs.end.min(horizon.oldest())
+                        },
                         cursor.owed,
                         &mut self.seen,
                         routes,

@@ -190,6 +190,7 @@ impl Machine for Source {
             self.writer.set_leeway(rota.leeway);
             self.writer.set_plan(rota.dealer, io);
         }
+        self.order.set_lost(self.writer.lost());
         self.order.set_roll(self.writer.roll());
         self.order.set_writing(self.writing(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
@@ -197,13 +198,14 @@ impl Machine for Source {
             self.writer.set_clock(clock, io);
             out.clock = Some(clock);
         }
+        let now = io.now;
         let standing = || {
+            let writing = if self.writer.takes_batches(now) { State::Live } else { State::Behind };
             let (state, newest) =
-                self.writer.extent().map_or((State::Standby, 0), |extent| (State::Live, extent.next - 1));
+                self.writer.extent().map_or((State::Standby, 0), |extent| (writing, extent.next - 1));
             Some(Standing { state, newest, lag: 0 })
         };
         self.bulletin.post(standing, None, out);
-        let now = out.io.now;
         self.bulletin.post_log(|| self.writer.status(now), out);
     }
 

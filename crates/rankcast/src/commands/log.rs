@@ -6,7 +6,10 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use rankcast_inventory::field;
 use rankcast_node::folder;
-use rankcast_topology::{Format, draft::Order};
+use rankcast_topology::{
+    Format,
+    draft::{ANY_RUN, Order},
+};
 use tokio::time::Instant;
 use toml_edit::{DocumentMut, InlineTable, Item, TableLike, Value};
 
@@ -23,7 +26,7 @@ pub enum Args {
     /// Restart a stream's log from the keepers that run, when too few have their seats for it to go on
     ///
     /// Batches that only the lost keepers held are gone, and subscribers are told which numbers
-    /// those may be. This signs an order that names the keepers' present runs, and applies it with
+    /// those may be. It refuses to give up a batch that a running keeper holds. This signs an order that names the keepers' present runs, and applies it with
     /// any edits to topology.toml. If the mesh is split, run it on one side only.
     Restart {
         /// The stream
@@ -62,17 +65,24 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(edited.streams.contains_key(&id), absent());
 
         let mut order = Order { era: 0, writer, runs: Default::default() };
-        if in_force.format.min(edited.format) >= Format::Five {
+        // Whether every node that the era needs runs already.
+        let mut is_ready = false;
+        let risk = if in_force.format.min(edited.format) >= Format::Five {
             let survey = session.survey(id).await?;
-            order.runs = survey.founders(&in_force, &edited, id)?;
-            order.writer = Some(order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?);
+            let writer = order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?;
+            order.runs = survey.founders(&in_force, &edited, id, &writer)?;
+            is_ready = survey.reach(&writer, &in_force, &edited).is_some()
+                && order.runs.values().all(|run| run != ANY_RUN);
+            order.writer = Some(writer);
+            session.check_survivors(&order, &survey, &edited, id).await?
         } else {
             ensure!(
                 order.writer.is_none(),
                 "--writer needs format 5; run `rankcast takeover` after the restart"
             );
             session.check_all_run(&edited, id).await?;
-        }
+            format!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.")
+        };
         let founders = Vec::from_iter(order.runs.keys().filter_map(|name| edited.node_named(name)));
         // A version that was signed and never applied may have used an era up.
         let last =
@@ -81,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
         let (era, named) = (Value::from(i64::from(order.era)), inline(&order));
         if print {
             eprintln!(
-                "Put this in the table of stream {stream}, then sign and apply before any of its keepers restarts:"
+                "{risk}\nPut this in the table of stream {stream}, then sign and apply before any of its keepers restarts:"
             );
             println!("{}", named.map_or(format!("era = {era}"), |order| format!("order = {order}")));
             return Ok(());
@@ -91,9 +101,12 @@ pub fn run(args: Args) -> Result<()> {
         let written = with_key(&session.desk.text.text, &stream, "era", era).with_context(absent)?;
         let ordered = named.and_then(|order| with_key(&written, &stream, "order", order));
         session.desk.text.text = ordered.unwrap_or_else(|| written.clone());
-        println!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.");
-        let left_out =
-            in_force.keepers_and_spares(id).filter(|it| !founders.is_empty() && !founders.contains(it));
+        println!("{risk}");
+        let left_out = in_force.streams[&id]
+            .keepers
+            .iter()
+            .copied()
+            .filter(|it| !founders.is_empty() && !founders.contains(it));
         left_out.for_each(|keeper| println!("  ! it does without {}", in_force.node_name(keeper)));
         let (next, deadline) = (session.agree().await?, Instant::now() + apply.wait);
         session.desk.save(&next)?;
@@ -106,6 +119,12 @@ pub fn run(args: Args) -> Result<()> {
             println!("Era {} has begun.", order.era);
         } else {
             let names = Vec::from_iter(order.runs.into_keys()).join(", ");
+            ensure!(
+                !is_ready || apply.wait.is_zero(),
+                "the order is in force, but era {} has not begun yet. It needs its writer to hear {names}, and them to \
+                 have copied all that any other keeper holds. See the writer's alarms, and run this again if that cannot be",
+                order.era
+            );
             println!(
                 "Era {} begins once its writer hears {names}. If one restarts first, run this again.",
                 order.era

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use rankcast_topology::{Mesh, NodeId, PublicKey, StreamId, Topology};
 
+use rankcast_wire::era_start;
+
 use super::Desk;
 
 /// Leaves room for the other side to give its order again, a few times.
@@ -57,9 +59,16 @@ impl Desk {
         self.compile_draft(&draft, self.signed.as_ref())
     }
 
-    /// Refuses an era that was raised by hand, and by too little.
+    /// Refuses an era that was raised by hand, and by too little, and a new stream whose first numbers have expired.
     pub(super) fn check_eras(&self, before: &Topology, next: &Topology) -> Result<()> {
         for (&id, stream) in &next.streams {
+            ensure!(
+                before.streams.contains_key(&id) || next.expire_before(id) <= era_start(stream.era),
+                "stream {}: a new or renamed stream starts at number {}, which its `expire_before` would expire at once. \
+                 Remove that line",
+                stream.name,
+                era_start(stream.era)
+            );
             if before.streams.get(&id).is_some_and(|before| before.era < stream.era) {
                 let founders =
                     Vec::from_iter(next.order(id).into_iter().flat_map(|it| it.seats.keys().copied()));

@@ -10,6 +10,7 @@ mod order;
 mod seats;
 mod shutting_out;
 mod slips;
+mod survivors;
 
 use std::{
     fs::{self, File},

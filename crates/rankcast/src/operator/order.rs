@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use rankcast_protocol::status::NodeStatus;
+use rankcast_protocol::status::{Log, NodeStatus, State};
 use rankcast_topology::{
     Role, StreamId, Topology,
     draft::{ANY_RUN, Order},
+    majority_of,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Session,
     apply::{POLL_INTERVAL, RECENT},
-    seats::{is_live, reports},
+    seats::reports,
 };
 
 /// A keeper that has stopped is missed within a second, and word of that is on its way soon after.
@@ -24,9 +25,10 @@ const MOST_SEATS: usize = 5;
 pub struct Survey {
     /// Each keeper's run.
     runs: BTreeMap<String, u64>,
-    /// The sources that are taken to write, and the others that run.
+    /// The sources that are taken to write.
     writers: Vec<String>,
-    sources: Vec<String>,
+    /// What each source that runs hears.
+    sources: BTreeMap<String, Log>,
 }
 
 impl Survey {
@@ -34,31 +36,41 @@ impl Survey {
         let reports = reports(nodes, in_force, stream, RECENT);
         let sources = || reports.iter().filter(|(node, _)| node.role == Role::Source);
         // A source that has written may remember a takeover that restored keepers have forgotten.
+        let has_epoch = |node: &NodeStatus| node.streams.values().any(|it| it.state != State::Standby);
         let mut writers =
-            Vec::from_iter(sources().filter(|(node, _)| is_live(node)).map(|(node, _)| node.name.clone()));
+            Vec::from_iter(sources().filter(|(node, _)| has_epoch(node)).map(|(node, _)| node.name.clone()));
         if writers.is_empty() {
             writers.extend(reports.iter().filter_map(|(_, log)| log.writer.clone()));
         }
         writers.sort();
         writers.dedup();
         let runs = reports.iter().rev().flat_map(|(_, log)| log.runs.clone()).collect();
-        Self { runs, writers, sources: sources().map(|(node, _)| node.name.clone()).collect() }
+        Self {
+            runs,
+            writers,
+            sources: sources().map(|&(node, log)| (node.name.clone(), log.clone())).collect(),
+        }
     }
 
-    /// The keepers of `next` that are to begin the era: all that run, and if those are too few, also those that `next`
-    /// adds or gives new keys. These have yet to start, so any run of theirs will do.
+    /// The keepers of `next` that are to begin the era: the listed ones that run within the writer's reach. If those
+    /// are too few, spares follow, and then those that `next` adds or gives new keys. These have yet to start, so any run
+    /// of theirs will do.
     pub fn founders(
         &self,
         in_force: &Topology,
         next: &Topology,
         stream: StreamId,
+        writer: &str,
     ) -> Result<BTreeMap<String, String>> {
+        let runs = self.reach(writer, in_force, next).map_or(&self.runs, |log| &log.runs);
         let (listed, all) = (&next.streams[&stream].keepers, || next.keepers_and_spares(stream));
         let is_new = |&keeper: &_| in_force.keeper_key(stream, keeper) != next.key(keeper);
         let running = all().filter(|keeper| !is_new(keeper)).map(|keeper| next.node_name(keeper));
-        let running = running.filter_map(|name| Some((format!("{:x}", self.runs.get(&name)?), name)));
-        let mut founders = BTreeMap::from_iter(running.take(MOST_SEATS).map(|(run, name)| (name, run)));
-        let need = listed.len() / 2 + 1;
+        let running = running.filter_map(|name| Some((format!("{:x}", runs.get(&name)?), name)));
+        let need = majority_of(listed.len());
+        let is_listed = |name: &str| next.node_named(name).is_some_and(|keeper| listed.contains(&keeper));
+        let named = running.enumerate().take_while(|(before, (_, name))| *before < need || is_listed(name));
+        let mut founders = BTreeMap::from_iter(named.map(|(_, (run, name))| (name, run)));
         if founders.len() < need {
             // With no survivor in sight, those that stay listed may be out of reach only from here, and hold the log.
             let is_blind =
@@ -69,6 +81,13 @@ impl Survey {
         }
         let away =
             listed.iter().map(|&keeper| next.node_name(keeper)).filter(|name| !founders.contains_key(name));
+        let unreached = Vec::from_iter(away.clone().filter(|name| self.runs.contains_key(name)));
+        ensure!(
+            founders.len() >= need || unreached.is_empty(),
+            "nothing was applied: the log needs {need} keepers, and {writer} does not hear {}. Mend their links, or name \
+             another source with --writer",
+            unreached.join(", ")
+        );
         ensure!(
             founders.len() >= need,
             "nothing was applied: the log needs {need} keepers that run, and nothing is heard of {}. Start them, with \
@@ -78,12 +97,22 @@ impl Survey {
         Ok(founders)
     }
 
-    /// The source of `next` that is to write: the active one if it runs, or else the first that does.
+    /// What the writer hears, if it runs and `next` leaves it the same machine.
+    pub fn reach(&self, writer: &str, in_force: &Topology, next: &Topology) -> Option<&Log> {
+        let id = next.node_named(writer).filter(|&id| next.key(id) == in_force.key(id))?;
+        self.sources.get(&in_force.node_name(id))
+    }
+
+    /// The source of `next` that is to write: the active one if it runs and hears enough keepers, or else the first that does.
     pub fn writer(&self, next: &Topology, stream: StreamId) -> Result<String> {
         let listed =
             Vec::from_iter(next.streams[&stream].sources.iter().map(|&source| next.node_name(source)));
-        let running = Vec::from_iter(listed.iter().filter(|source| self.sources.contains(source)));
-        let candidates = if running.is_empty() { Vec::from_iter(&listed) } else { running };
+        let running = Vec::from_iter(listed.iter().filter(|source| self.sources.contains_key(*source)));
+        let need = majority_of(next.streams[&stream].keepers.len());
+        let able =
+            Vec::from_iter(running.iter().copied().filter(|source| self.sources[*source].runs.len() >= need));
+        let candidates =
+            [able, running].into_iter().find(|it| !it.is_empty()).unwrap_or_else(|| Vec::from_iter(&listed));
         match Vec::from_iter(candidates.iter().filter(|source| self.writers.contains(source)))[..] {
             [] => Ok(candidates[0].clone()),
             [writer] => Ok(writer.to_string()),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State};
-use rankcast_topology::{StreamId, Topology};
+use rankcast_topology::{Format, StreamId, Topology, majority_of};
 
 /// The words of a stream's sources and keepers that are no older than `age`, freshest first.
 pub fn reports<'a>(
@@ -23,27 +23,31 @@ pub fn reports<'a>(
     reports
 }
 
-pub fn is_live(node: &NodeStatus) -> bool {
+fn is_live(node: &NodeStatus) -> bool {
     !node.unheard && node.streams.values().any(|standing| standing.state == State::Live)
 }
 
-/// The lists of seats, and the runs that hold theirs now. Where no log is reported, as at format 4, the listed keepers
-/// stand for the seats, and each for its run unless it is known not to count.
-fn seats(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> (Vec<Seats>, BTreeMap<String, u64>) {
-    let reports = reports(nodes, in_force, stream, Duration::MAX);
+/// The lists of seats, and the runs that hold theirs now.
+type Seating = (Vec<Seats>, BTreeMap<String, u64>);
+
+/// The seats as the writer reports them, or else any source or keeper that knows of some.
+fn reported_seats(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> Option<Seating> {
+    let mut reports = reports(nodes, in_force, stream, Duration::MAX);
+    reports.retain(|(_, log)| !log.seats.is_empty());
     let is_writer = |(node, log): &&(&NodeStatus, &Log)| log.writer.as_ref() == Some(&node.name);
-    if let Some((_, log)) =
-        reports.iter().find(is_writer).or(reports.first()).filter(|(_, log)| !log.seats.is_empty())
-    {
-        return (log.seats.clone(), log.runs.clone());
-    }
+    let (_, log) = reports.iter().find(is_writer).or(reports.first())?;
+    Some((log.seats.clone(), log.runs.clone()))
+}
+
+/// The listed keepers stand for the seats, and each for its run unless it is known not to count.
+fn listed_seats(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> Seating {
     let listed =
         BTreeMap::from_iter(in_force.streams[&stream].keepers.iter().map(|&it| (in_force.node_name(it), 0)));
     let is_out = |name: &String| {
         nodes.iter().any(|node| node.name == *name && node.version.is_some() && !is_live(node))
     };
     let present = listed.clone().into_iter().filter(|(name, _)| !is_out(name)).collect();
-    (vec![Seats { need: listed.len() / 2 + 1, runs: listed }], present)
+    (vec![Seats { need: majority_of(listed.len()), runs: listed }], present)
 }
 
 /// Refuses to delete keepers whose seats a quorum needs. A deleted keeper stops at once, so it cannot vote itself out.
@@ -56,7 +60,22 @@ pub fn check_quorum_stays(
     let keeps = |topology: &Topology, name: &String| {
         in_force.node_named(name).is_some_and(|id| topology.keeper_key(stream, id).is_some())
     };
-    let (lists, present) = seats(nodes, in_force, stream);
+    let reported = reported_seats(nodes, in_force, stream);
+    // Format 4 reports no seats, and has no spares. A keeper that reports none holds no log.
+    let is_heard = |name: &String| {
+        reports(nodes, in_force, stream, Duration::MAX).iter().any(|(_, log)| log.runs.contains_key(name))
+    };
+    let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
+    let unknown = Vec::from_iter(members.filter(|name| !keeps(next, name) && !is_heard(name)));
+    ensure!(
+        reported.is_some() || unknown.is_empty() || in_force.format < Format::Five,
+        "nothing was applied: this node does not know which keepers of stream {0} have seats, so the stream might halt \
+         without {1}. Go through a monitor, or one of the stream's sources. If all its keepers are lost, run \
+         `rankcast log restart {0}`",
+        in_force.stream_name(stream),
+        unknown.join(", ")
+    );
+    let (lists, present) = reported.unwrap_or_else(|| listed_seats(nodes, in_force, stream));
     for Seats { need, runs } in &lists {
         let deleted =
             Vec::from_iter(runs.keys().filter(|name| keeps(in_force, name) && !keeps(next, name)).cloned());
@@ -71,5 +90,16 @@ pub fn check_quorum_stays(
             deleted.join(", ")
         );
     }
+    let heard = reports(nodes, in_force, stream, Duration::MAX);
+    let keepers = || heard.iter().filter(|(node, _)| keeps(in_force, &node.name));
+    let staying = Vec::from_iter(keepers().filter(|(node, _)| keeps(next, &node.name) && is_live(node)));
+    ensure!(
+        keepers().all(|(node, _)| keeps(next, &node.name))
+            || staying.is_empty()
+            || staying.iter().any(|(_, log)| !log.copying),
+        "nothing was applied: the keepers of stream {} that stay are still copying its older batches, which would be lost \
+         with those that go. Apply again once they have them",
+        in_force.stream_name(stream)
+    );
     Ok(())
 }

@@ -54,3 +54,13 @@ async fn an_offer_that_stalls_on_its_way_to_a_standby_stays_not_sent_when_that_t
         assert_eq!(open(&grid, standby).await.last_request(), 0, "{come:?}: it is committed");
     }
 }
+
+#[test]
+fn a_publisher_that_lists_one_source_is_served_again_after_that_has_restarted() {
+    let (mut grid, _) = running();
+    grid.kill("source-1");
+    grid.publish("second");
+    grid.start("source-1");
+    grid.pipe("publish source-1 --timeout 50s", b"third");
+    grid.delivers("receiver-1", "first second third");
+}

@@ -2,6 +2,8 @@
 
 use std::{fs, process::Stdio};
 
+use rankcast_protocol::status::{State, Status};
+
 use crate::{
     grid::{Grid, NODES, eventually},
     reshaping::delete,
@@ -101,4 +103,70 @@ fn at_format_four_an_order_does_without_a_dead_keeper_that_leaves_the_list() {
     grid.ok(ORDER);
     grid.publish("b");
     grid.delivers("receiver-2", "a b");
+}
+
+#[test]
+fn an_order_says_whether_acknowledged_batches_are_at_risk() {
+    let mut grid = Grid::new();
+    halt(&mut grid);
+    let report = grid.ok(ORDER);
+    assert!(report.contains("no acknowledged batch is given up"), "{report}");
+    grid.publish("b");
+    grid.kill("keeper-1 keeper-2");
+    fs::remove_dir_all(grid.path("keeper-1/data")).unwrap();
+    grid.start("keeper-1 keeper-3");
+    let question = || String::from_utf8(grid.run("log restart north", b"").out).unwrap();
+    eventually("a warning", || question().contains("AT RISK: any acknowledged batch of north after number"));
+}
+
+#[test]
+fn no_order_gives_up_what_a_running_keeper_holds() {
+    let grid = Grid::running();
+    grid.publish("a");
+    for keeper in ["keeper-1", "keeper-2", "keeper-3"] {
+        let new = keeper.replace("keeper", "new");
+        let keys = [format!("keygen show {keeper}"), format!("keygen node {new}")].map(|it| grid.ok(&it));
+        grid.write(
+            "topology.toml",
+            grid.read("topology.toml").replace(keys[0].trim(), keys[1].trim()).replace(keeper, &new),
+        );
+    }
+    grid.fails(ORDER, "holds batches up to 1, and the restarted log would end at 0");
+}
+
+#[test]
+fn no_keeper_is_deleted_through_a_node_that_knows_no_seats() {
+    let grid = Grid::running();
+    let keys = ["keygen show keeper-3", "keygen node new"].map(|it| grid.ok(it));
+    grid.write(
+        "topology.toml",
+        grid.read("topology.toml").replace(keys[0].trim(), keys[1].trim()).replace("keeper-3", "new"),
+    );
+    grid.fails(
+        "topology apply --yes --via relay-1",
+        "does not know which keepers of stream north have seats",
+    );
+}
+
+#[test]
+fn a_stream_is_not_renamed_with_its_expire_before() {
+    let grid = Grid::running();
+    grid.edit("topology.toml", "name = \"north\"", "name = \"nord\"\nexpire_before = 8");
+    grid.fails("topology apply --yes", "which its `expire_before` would expire at once");
+}
+
+#[test]
+fn a_halted_stream_shows_no_writer_though_a_keeper_without_a_seat_is_back() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    eventually("a writer", || grid.ok("status monitor").contains("north: source-1"));
+    grid.kill("keeper-1 keeper-2");
+    eventually("no writer", || grid.ok("status monitor").contains("north: no writer"));
+    grid.start("keeper-1");
+    let own = || serde_json::from_str::<Status>(&grid.ok("status source-1 --json")).unwrap();
+    eventually("a source that is not live", || {
+        let Status { writers, nodes, .. } = own();
+        let hears_two = nodes[0].log.as_ref().is_some_and(|log| log.runs.len() == 2);
+        hears_two && writers.is_empty() && nodes[0].streams["north"].state == State::Behind
+    });
 }

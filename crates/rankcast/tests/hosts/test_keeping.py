@@ -3,7 +3,7 @@
 import json
 import tomllib
 
-from grid import Grid, eventually
+from grid import Grid, eventually, sh
 
 
 def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
@@ -38,3 +38,21 @@ def test_a_complete_subscriber_gets_what_a_timely_one_skips(grid: Grid) -> None:
     assert read(grid, "oldest") == ["1"]
     assert read(grid, f"{stream}/2") == ["unvouched", "2"]
     assert not grid.events("receiver-1", "expired")
+
+
+def test_an_order_does_without_a_keeper_that_the_writer_cannot_reach(grid: Grid) -> None:
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    near = ["source-1", "standby-1", "keeper-1", "keeper-2"]
+    grid.kill(*near, "keeper-3")
+    nodes = tomllib.loads((grid / "topology.toml").read_text())["node"]
+    port = {node["name"]: node["address"].split(":")[1] for node in nodes}
+    sh("ip rule add pref 100 lookup local", "ip rule del pref 0")
+    for name in near:
+        sh(f"ip rule add pref 10 ipproto udp sport {port['keeper-3']} dport {port[name]} blackhole")
+    grid.start()
+    eventually("the far keeper", lambda: list(grid.shown("keeper-3")["log"]["runs"]) == ["keeper-3"])
+    assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--writer", "source-1")
+    grid.publish("second")
+    assert grid.first("receiver-1") == "first"

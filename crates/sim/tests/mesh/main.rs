@@ -10,6 +10,7 @@ mod growth;
 mod history;
 mod hostile;
 mod junk;
+mod keeping;
 mod metered;
 mod monitoring;
 mod parts;

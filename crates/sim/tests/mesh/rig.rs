@@ -69,7 +69,7 @@ pub fn two_paths() -> Sample {
     relays.receiver("x", &["c", "e"]).attach("m", Role::Monitor, &["b", "e"])
 }
 
-fn payload(seq: usize, bytes: usize) -> Bytes {
+pub fn payload(seq: usize, bytes: usize) -> Bytes {
     (0..bytes).map(|at| (seq * 31 + at * 7 + at / 256) as u8).collect()
 }
 

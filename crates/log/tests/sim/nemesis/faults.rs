@@ -45,6 +45,14 @@ pub enum Fault {
     Order,
     /// Gives a source a new key, and revokes its old one.
     Revoke,
+    /// A keeper's syncs fail until all are started, and it may restart meanwhile.
+    FailingSyncs,
+    /// A keeper is off for longer than the retention time, or than its peers take to miss it.
+    LongOutage,
+    /// A link of a keeper is down for as long.
+    DeadLink,
+    /// A publisher that knows one source keeps trying there.
+    LonePublisher,
     Reconnect,
     Start,
     StartAll,
@@ -54,6 +62,11 @@ use Fault::*;
 
 /// Those that make nobody forget anything.
 pub const GENTLE: &[Fault] = &[Rift, Rift, Split, OneWayCut, Stall, Pause, Takeover, Takeover, Kill];
+/// Those that only runs with due batches draw from.
+pub const OF_DUE_BATCHES: &[Fault] = &[FailingSyncs, LongOutage, DeadLink, LonePublisher];
+/// Those after which a due batch may have no copy left, or only one that is out of reach.
+pub const DESTRUCTIVE: &[Fault] =
+    &[Defection, OldDisk, EmptyDisk, DeleteSpares, Order, Relist, RiftInAChange];
 #[rustfmt::skip]
 pub const FAULTS: &[Fault] = &[
     Split, Rift, Defection, Defection, RiftInAChange, RiftInAChange, SplitByCharter, OneWayCut, Stall, Fault::Loss, Pause, Freeze, Kill, Restart, PowerCut, Backup, OldDisk, OldDisk,
@@ -118,6 +131,29 @@ impl Nemesis {
             DeleteSpares => self.delete_spares(),
             Order => self.order(&[&side[..], &[keeper, host, other]].concat()),
             Revoke => self.revoke(source),
+            FailingSyncs => {
+                world.hosts[keeper].disk.failing_syncs = Some(world.rng.random());
+                if world.rng.random_bool(0.5) {
+                    world.kill(keeper);
+                    world.start(keeper);
+                }
+            }
+            LongOutage => {
+                world.cut_power(keeper);
+                self.wait(7000 + 2 * span.as_millis() as u64);
+                self.world.start(keeper);
+            }
+            DeadLink => {
+                world.cut.extend([(keeper, other), (other, keeper)]);
+                self.wait(7000 + 2 * span.as_millis() as u64);
+            }
+            LonePublisher => {
+                for _ in 0..span.as_millis() / 150 {
+                    self.world
+                        .ask(source, |ticket| Request::LastRequest { ticket, publisher: "lone".into() });
+                    self.wait(150);
+                }
+            }
             Reconnect => self.reconnect(),
             Start => world.start(host),
             StartAll => self.start_all(),

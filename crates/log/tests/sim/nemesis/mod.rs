@@ -10,11 +10,11 @@ mod judge;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
-use rankcast_topology::Failover;
+use rankcast_topology::{Failover, Keeping};
 use rankcast_wire::{Time, charter::Vote, disk::MemoryDisk};
 
 use self::{
-    faults::{FAULTS, Fault, GENTLE},
+    faults::{DESTRUCTIVE, FAULTS, Fault, GENTLE, OF_DUE_BATCHES},
     judge::Judge,
 };
 use crate::{
@@ -210,6 +210,7 @@ impl Nemesis {
     fn start_all(&mut self) {
         self.world.kill(TWIN);
         for host in [SOURCE, STANDBY].into_iter().chain(members(&self.world)) {
+            self.world.hosts[host].disk.failing_syncs = None;
             self.world.start(host);
         }
     }
@@ -335,6 +336,37 @@ fn run(seed: u64, failover: Failover) {
     nemesis.steps(20);
     nemesis.recover_with_a_bare_quorum();
     nemesis.converge();
+}
+
+/// A run whose batches are kept beyond the retention time. With an odd seed no disk is lost, and then no batch may be.
+fn run_with_due_batches(seed: u64) {
+    let mut nemesis = Nemesis::new(seed, Failover::Auto);
+    let keeping = Keeping { seconds: Some(3600), ..Keeping::default() };
+    nemesis.world.amend(|topology| _ = topology.extensions.keeping.insert(STREAM, keeping));
+    nemesis.wait(300);
+    nemesis.world.hosts.iter_mut().for_each(|host| host.mesh = nemesis.world.mesh.clone());
+    let keeps_disks = seed % 2 == 1;
+    // With no writer, a keeper serves nothing under a revoked key.
+    nemesis.faults.retain(|fault| *fault != Fault::Revoke && !(keeps_disks && DESTRUCTIVE.contains(fault)));
+    nemesis.faults.extend(OF_DUE_BATCHES);
+    nemesis.steps(25);
+    nemesis.recover();
+    nemesis.wait(8000);
+    nemesis.converge();
+    for keeper in nemesis.world.keepers().into_iter().filter_map(|host| nemesis.world.keeper(host)) {
+        let gone = (keeper.extent().unwrap().oldest, keeper.lost());
+        assert!(!keeps_disks || gone == (1, Vec::new()), "due batches are gone: {gone:?}");
+    }
+}
+
+#[test]
+fn no_promise_breaks_with_due_batches_0() {
+    run_seeds("0..15", run_with_due_batches);
+}
+
+#[test]
+fn no_promise_breaks_with_due_batches_1() {
+    run_seeds("15..30", run_with_due_batches);
 }
 
 /// Several tests, so that they run side by side.

@@ -1,0 +1,182 @@
+//! Which batches past the retention time each keeper holds, and which are gone from all.
+//!
+//! A batch is given up only on the word of every keeper and spare. One that is silent is done without once it has lost
+//! its seat and all the others miss it, except for what it was last known to hold and to have more room for.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rangemap::RangeSet;
+use rankcast_topology::NodeId;
+use rankcast_wire::{Outbox, Seq, Time};
+
+use super::replica::{Peer, Replica};
+use crate::{
+    epoch::era,
+    group::{Group, SILENCE},
+    message::{Holdings, MAX_RUNS},
+};
+
+/// A peer is missed after this long, which covers a restart.
+const ABSENCE: Duration = Duration::from_secs(10);
+
+/// What each keeper holds, as far as this one knows.
+pub struct Stock {
+    /// Its own, as of the last beat.
+    pub own: Option<Holdings>,
+    /// Each peer's floor and holdings, as it last said.
+    peers: BTreeMap<NodeId, (Seq, Option<Holdings>)>,
+    /// See [`Holdings::lost`].
+    lost: RangeSet<Seq>,
+    started: Time,
+}
+
+fn remove_all(set: &mut RangeSet<Seq>, runs: impl IntoIterator<Item = Range<Seq>>) {
+    runs.into_iter().filter(|run| !run.is_empty()).for_each(|run| set.remove(run));
+}
+
+fn set_of(run: Range<Seq>) -> RangeSet<Seq> {
+    RangeSet::from_iter(Some(run).filter(|run| !run.is_empty()))
+}
+
+impl Stock {
+    pub fn new(now: Time) -> Self {
+        Self { own: None, peers: BTreeMap::new(), lost: RangeSet::new(), started: now }
+    }
+
+    pub fn hear(&mut self, peer: NodeId, floor: Seq, holdings: Option<Holdings>) {
+        self.lost.extend(
+            holdings.iter().flat_map(|it| &it.lost).filter(|run| !run.is_empty()).take(MAX_RUNS).cloned(),
+        );
+        self.peers.insert(peer, (floor, holdings));
+    }
+
+    pub fn lost(&self) -> Vec<Range<Seq>> {
+        self.lost.iter().take(MAX_RUNS).cloned().collect()
+    }
+
+    /// Whether a peer answers [`Holdings::wants`].
+    pub fn supplies(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|(_, holdings)| holdings.is_some())
+    }
+
+    /// The batches from `first` on that a peer may hold.
+    pub fn held_by(&self, peer: NodeId, first: Seq) -> RangeSet<Seq> {
+        let Some((floor, holdings)) = self.peers.get(&peer) else { return RangeSet::new() };
+        let mut held = set_of(first.max(*floor)..holdings.as_ref().map_or(Seq::MAX, |it| it.next));
+        remove_all(&mut held, holdings.iter().flat_map(|it| &it.lacks).chain(self.lost.iter()).cloned());
+        held
+    }
+
+    /// What a peer that is not active holds and would keep, given the floors and the room of the active keepers. It would
+    /// let go whatever one with half its room or more has.
+    fn kept_by(&self, peer: NodeId, floors: &[(Seq, u64)]) -> RangeSet<Seq> {
+        let theirs = self.holdings(peer).map_or(0, |it| it.room);
+        let alike = floors.iter().filter(|&&(_, room)| room >= theirs / 2).map(|&(floor, _)| floor);
+        self.held_by(peer, alike.max().unwrap_or(0))
+    }
+
+    fn holdings(&self, peer: NodeId) -> Option<&Holdings> {
+        self.peers.get(&peer)?.1.as_ref()
+    }
+}
+
+impl Replica {
+    /// Works out what it holds in a log of at most `room` bytes, and gives up what nobody does. It is called at each beat.
+    pub fn take_stock(&mut self, room: u64, group: &mut Group, out: &mut Outbox) {
+        let (now, floor) = (out.now, self.retention.floor);
+        let mut lacks = self.store.lacks(floor);
+        remove_all(&mut lacks, self.stock.lost.iter().cloned());
+        let missing = &lacks | &set_of(self.oldest..floor);
+        let last_heard = |peer| self.peers.get(&peer).map_or(self.stock.started, |peer| peer.heard);
+        let misses = Vec::from_iter(group.peers().filter(|&peer| now.since(last_heard(peer)) >= ABSENCE));
+
+        let floors = self.floors(room, now);
+        let mut awaits = RangeSet::new();
+        // An order gives up the keepers that have not been heard since.
+        let is_of_era = |peer: &NodeId| {
+            self.peers.get(peer).is_some_and(|it| era(it.state.tip.epoch) >= group.stream.era)
+        };
+        for peer in misses.iter().copied().filter(is_of_era) {
+            awaits.extend(self.stock.kept_by(peer, &floors).intersection(&missing));
+        }
+        let mut awaits = Vec::from_iter(awaits);
+        if awaits.len() > MAX_RUNS {
+            awaits[MAX_RUNS - 1].end = Seq::MAX;
+            awaits.truncate(MAX_RUNS);
+        }
+        let (next, lacks) = (self.store.index().at(u64::MAX).1, lacks.into_iter().take(MAX_RUNS).collect());
+        let own = Holdings { next, lacks, room, misses, awaits, lost: Vec::new(), wants: None };
+
+        let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
+        let gone = self.gone(missing, &own, &floors, group, now).unwrap_or_default();
+        self.give_up(gone, roomless, group, out);
+        self.stock.own = Some(Holdings { lost: self.stock.lost(), ..own });
+    }
+
+    /// Whether a peer follows the log and serves it, unlike a spare in reserve or a keeper that is left behind.
+    fn is_active(&self, node: NodeId, peer: &Peer, now: Time) -> bool {
+        let serves = self.serving.get(&node).is_some_and(|&at| now.since(at) < ABSENCE);
+        serves && peer.state.tip >= self.store.index().base().at
+    }
+
+    /// The floor and the room of this keeper and of each active peer.
+    fn floors(&self, room: u64, now: Time) -> Vec<(Seq, u64)> {
+        let active = self.peers.iter().filter(|&(&node, peer)| self.is_active(node, peer, now));
+        let said = active.filter_map(|(node, _)| self.stock.peers.get(node));
+        let theirs = said.map(|(floor, holdings)| (*floor, holdings.as_ref().map_or(0, |it| it.room)));
+        theirs.chain([(self.retention.floor, room)]).collect()
+    }
+
+    /// The part of what is `missing` here that no keeper holds, if it can tell.
+    fn gone(
+        &self,
+        mut missing: RangeSet<Seq>,
+        own: &Holdings,
+        floors: &[(Seq, u64)],
+        group: &Group,
+        now: Time,
+    ) -> Option<RangeSet<Seq>> {
+        if missing.is_empty() || !self.is_wanted(group, now) {
+            return None;
+        }
+        let heard =
+            BTreeMap::from_iter(self.peers.iter().filter(|(_, peer)| now.since(peer.heard) < SILENCE));
+        let is_heard = |keeper| keeper == group.me || heard.contains_key(&keeper);
+        let words = || heard.keys().map(|&&peer| self.stock.holdings(peer)).chain([Some(own)]);
+        let is_missed = |peer| words().all(|word| word.is_some_and(|it| it.misses.contains(&peer)));
+        let vote = self.vote();
+        let majority = group.majority(self.peers.values().map(|peer| &peer.vote).chain([&vote]));
+        let is_done_without = |peer| is_missed(peer) && majority.keepers().all(|seated| seated != peer);
+        if !majority.passes(is_heard) || !group.peers().all(|peer| is_heard(peer) || is_done_without(peer)) {
+            return None;
+        }
+        for (&&node, peer) in &heard {
+            remove_all(
+                &mut missing,
+                self.stock.kept_by(node, if self.is_active(node, peer, now) { &[] } else { floors }),
+            );
+        }
+        remove_all(&mut missing, words().flatten().flat_map(|word| word.awaits.iter().cloned()));
+        Some(missing)
+    }
+
+    /// Expires what is `gone` if no earlier batch is kept, and else notes it as lost.
+    fn give_up(&mut self, gone: RangeSet<Seq>, roomless: Seq, group: &mut Group, out: &mut Outbox) {
+        self.stock.lost.extend(gone.iter().cloned());
+        let voids = RangeSet::from_iter(self.store.index().voids(Seq::MAX));
+        while let Some(run) = self.stock.lost.first().cloned()
+            && voids.gaps(&(self.oldest..run.start.max(self.oldest))).next().is_none()
+        {
+            self.oldest = self.oldest.max(run.end);
+            self.stock.lost.remove(run);
+        }
+        if let Some(run) = gone.iter().find(|run| run.start > self.oldest.max(roomless)) {
+            let detail = format!(
+                "no keeper has a sound copy of batches {} to {}, so subscribers that lack them get a notice. Check the disks",
+                run.start,
+                run.end - 1
+            );
+            group.alarm("log_cut", detail, out);
+        }
+    }
+}

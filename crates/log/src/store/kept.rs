@@ -1,0 +1,102 @@
+//! What a store holds of the batches that have left its index, and what it lacks of them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use rankcast_wire::{Outbox, Seq, disk::Op};
+
+use super::{Span, Store, token};
+
+/// The archived batches whose last reads failed.
+#[derive(Default)]
+pub struct Faults {
+    /// A read may fail only for a while, so these still count as held. A copy of them is wanted.
+    suspect: RangeSet<Seq>,
+    /// These have failed again, and not because the disk refused the read.
+    damaged: RangeSet<Seq>,
+}
+
+/// How a read of archived batches went.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reading {
+    Sound,
+    Refused,
+    Damaged,
+}
+
+impl Store {
+    /// A read of the archived span that holds the first batch from `seq` on, and those of its numbers that no other span
+    /// has replaced.
+    pub fn archived(&self, seq: Seq) -> Option<(Op, Span, Range<Seq>)> {
+        let (seqs, span) = match self.patches.find(seq) {
+            Some((seqs, span)) => (seqs.clone(), span),
+            None => {
+                let span = self.archive.find(seq)?;
+                (self.patches.held().gaps(&span.seqs).find(|gap| gap.end > seq)?, span)
+            }
+        };
+        let op =
+            Op::Read { file: span.file(self.label), offset: span.place.offset, len: span.place.len as usize };
+        Some((op, span.clone(), seqs))
+    }
+
+    pub fn note_reading(&mut self, seqs: Range<Seq>, reading: Reading) {
+        let Faults { suspect, damaged } = &mut self.faults;
+        if seqs.is_empty() {
+        } else if reading == Reading::Sound {
+            suspect.remove(seqs.clone());
+            damaged.remove(seqs);
+        } else if reading == Reading::Damaged && suspect.gaps(&seqs).next().is_none() {
+            damaged.insert(seqs);
+        } else {
+            suspect.insert(seqs);
+        }
+    }
+
+    /// The batches from `floor` to the index that it is known not to hold.
+    pub fn lacks(&self, floor: Seq) -> RangeSet<Seq> {
+        let first = if self.reindex.is_some() {
+            floor
+        } else {
+            self.archive.first().unwrap_or(self.index.base().next)
+        };
+        let mut lacks = self.faults.damaged.clone();
+        lacks.extend(self.patches.held().gaps(&(floor..first.max(floor))));
+        self.index.voids(Seq::MAX).into_iter().for_each(|void| lacks.remove(void));
+        lacks.remove(0..floor.max(1));
+        lacks
+    }
+
+    /// The same, with those that it may be unable to read.
+    pub fn wants(&self, floor: Seq) -> RangeSet<Seq> {
+        let mut wants = &self.lacks(floor) | &self.faults.suspect;
+        wants.remove(0..floor.max(1));
+        wants
+    }
+
+    /// Starts saving a copy of a peer's flights.
+    pub fn save_copy(&self, span: &Span, bytes: Bytes, out: &mut Outbox) {
+        out.disk(token::COPY, Op::Replace { file: span.file(self.label), bytes });
+    }
+
+    /// Takes in a copy that has been saved.
+    pub fn add_copy(&mut self, span: Span) {
+        self.note_reading(span.seqs.clone(), Reading::Sound);
+        self.patches.add(span);
+        self.hide_voids();
+    }
+
+    /// Keeps what is committed up to an entry, as the log is about to start afresh.
+    pub(super) fn strand(&mut self, commit: u64) {
+        self.expire(commit.min(self.synced_entries));
+        std::mem::take(&mut self.archive).into_spans().for_each(|span| self.patches.add(span));
+        self.reindex.iter_mut().for_each(|reindex| reindex.is_stranded = true);
+    }
+
+    /// An order may have given up what this keeper knew to be committed.
+    pub(super) fn hide_voids(&mut self) {
+        let indexed = self.index.base().next..Seq::MAX;
+        self.index.voids(Seq::MAX).into_iter().chain([indexed]).for_each(|seqs| self.patches.hide(seqs));
+    }
+}

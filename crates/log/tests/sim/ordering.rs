@@ -1,0 +1,88 @@
+//! What an order keeps, and what its era needs for a commit.
+
+use rankcast_topology::Founding;
+
+use crate::{
+    keeping::{busy, flows},
+    publisher::Load,
+    regrouping::keepers,
+    restoring::{offer, split},
+    world::{SOURCE, STREAM, World, ms},
+};
+
+fn restart_read_only(world: &mut World, host: usize) {
+    world.cut_power(host);
+    world.hosts[host].disk.failing_syncs = Some(0);
+    world.start(host);
+}
+
+fn check_goes_on_without_loss(world: &mut World, load: &mut Load) {
+    let acknowledged = *world.checker.released.last_key_value().unwrap().0;
+    assert!(flows(world, load));
+    let voids = world.extent(SOURCE).unwrap().voids;
+    assert!(voids.iter().all(|void| void.start > acknowledged), "{voids:?} has {acknowledged}");
+}
+
+/// Two disks are new, and the third keeper has started on one that takes no write.
+fn with_a_read_only_survivor() -> (World, Load) {
+    let ([a, b, c], (mut world, mut load)) = (keepers(), busy(3));
+    load.finish(&mut world);
+    [SOURCE, a, b].into_iter().for_each(|host| world.wipe(host));
+    restart_read_only(&mut world, c);
+    world.run(ms(1500));
+    [SOURCE, a, b].into_iter().for_each(|host| world.start(host));
+    (world, load)
+}
+
+#[test]
+fn an_order_keeps_what_a_keeper_holds_that_has_never_been_able_to_write() {
+    let (world, load) = &mut with_a_read_only_survivor();
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    check_goes_on_without_loss(world, load);
+}
+
+#[test]
+fn an_order_waits_for_a_survivor_that_falls_silent_before_the_others_have_copied_from_it() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut with_a_read_only_survivor());
+    world.cut.extend([(c, a), (c, b)]);
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(500));
+    split(world, &[c]);
+    world.run(ms(8000));
+    world.cut.clear();
+    world.run(ms(12_000));
+    check_goes_on_without_loss(world, load);
+}
+
+#[test]
+fn spares_that_an_order_names_first_copy_what_the_listed_keepers_hold() {
+    let ([a, b, c, d, e], (world, load)) = (keepers(), &mut busy(5));
+    world.relist(&[a, b, c]);
+    load.run(1000, world);
+    load.finish(world);
+    [a, b, c].into_iter().for_each(|host| restart_read_only(world, host));
+    [d, e].into_iter().for_each(|host| world.wipe(host));
+    [d, e].into_iter().for_each(|host| world.start(host));
+    world.run(ms(1500));
+    let named = |host: usize| {
+        (world.hosts[host].node, world.keeper(host).unwrap().ballot().unwrap().0.map(|vote| vote.run.id))
+    };
+    let order = Founding { writer: None, seats: [d, e].map(named).into() };
+    world.amend(|topology| {
+        topology.streams.get_mut(&STREAM).unwrap().era += 1;
+        topology.extensions.orders.insert(STREAM, order);
+    });
+    check_goes_on_without_loss(world, load);
+}
+
+#[test]
+fn two_of_five_keepers_acknowledge_nothing_after_an_order_that_names_three() {
+    let ([_, _, c, d, e], (world, load)) = (keepers(), &mut busy(5));
+    [d, e].into_iter().for_each(|host| world.kill(host));
+    world.order(|stream| stream.era += 1);
+    assert!(flows(world, load));
+    world.kill(c);
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+}

@@ -1,0 +1,102 @@
+//! What a restart of a log would give up.
+
+use anyhow::{Result, bail};
+use rankcast_protocol::status::{DiskStatus, Log, NodeStatus};
+use rankcast_topology::{Role, StreamId, Topology, draft::Order};
+use rankcast_wire::Seq;
+
+use super::{Session, apply::RECENT, order::Survey, seats::reports};
+
+/// The keepers that are heard, whether or not they can write.
+fn survivors<'a>(
+    nodes: &'a [NodeStatus],
+    in_force: &Topology,
+    stream: StreamId,
+) -> Vec<(&'a NodeStatus, &'a Log)> {
+    let mut reports = reports(nodes, in_force, stream, RECENT);
+    reports.retain(|(node, _)| node.role == Role::Keeper);
+    reports
+}
+
+fn newest(node: &NodeStatus, stream: &str) -> Seq {
+    node.streams.get(stream).map_or(0, |standing| standing.newest)
+}
+
+/// Says whether acknowledged batches may be lost. None is if every quorum had a disk that is still there.
+fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
+    let (name, survivors) = (in_force.stream_name(stream), survivors(nodes, in_force, stream));
+    let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
+    let is_lost = |keeper: &&String| {
+        !survivors.iter().any(|(node, log)| node.name == **keeper && log.disk == Some(DiskStatus::Seated))
+    };
+    let furthest = survivors.iter().filter(|(node, _)| newest(node, &name) == kept);
+    let lists = Vec::from_iter(furthest.flat_map(|(_, log)| &log.seats));
+    let lost_quorum = lists.iter().find(|seats| seats.runs.keys().filter(is_lost).count() >= seats.need);
+    let has_diverged = |(node, _): &(&NodeStatus, _)| node.alarms.iter().any(|kind| kind == "log_diverged");
+    let cause = match lost_quorum {
+        Some(seats) => {
+            let lost = Vec::from_iter(seats.runs.keys().filter(is_lost).cloned()).join(", ");
+            format!(
+                "{lost} could commit by themselves, and are unheard or not known to have kept their disks"
+            )
+        }
+        None if lists.is_empty() => "no keeper that is heard holds the log".into(),
+        None if reports(nodes, in_force, stream, RECENT).iter().any(has_diverged) => {
+            "the keepers' disks have gone back in time".into()
+        }
+        None => {
+            return format!(
+                "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up."
+            );
+        }
+    };
+    format!("AT RISK: any acknowledged batch of {name} after number {kept} is given up, as {cause}.")
+}
+
+impl Session<'_> {
+    /// Refuses an order whose era could open without a batch that a running keeper holds. Returns what else is at risk.
+    pub async fn check_survivors(
+        &mut self,
+        order: &Order,
+        survey: &Survey,
+        next: &Topology,
+        stream: StreamId,
+    ) -> Result<String> {
+        let (in_force, first) = (self.in_force.clone(), self.nodes().await?);
+        let name = in_force.stream_name(stream);
+        let reach = order.writer.as_ref().and_then(|writer| survey.reach(writer, &in_force, next));
+        // The era opens only on all that a keeper holds, if the order names it or the writer hears it.
+        let is_awaited = |node: &NodeStatus| {
+            let Some(id) = in_force.node_named(&node.name) else { return false };
+            let is_heard =
+                |log: &Log| log.runs.contains_key(&node.name) || log.read_only.contains(&node.name);
+            order.runs.contains_key(&next.node_name(id))
+                || (next.keeper_key(stream, id) == in_force.key(id) && reach.is_some_and(is_heard))
+        };
+        self.check_nodes(|nodes| {
+            let heard = survivors(nodes, &in_force, stream);
+            let awaited = heard.iter().filter(|(node, _)| is_awaited(node));
+            let kept = awaited.map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
+            for (node, log) in &heard {
+                // A log that still grows is judged by where it ended at first.
+                let then = first.iter().find(|it| it.name == node.name).map(|it| newest(it, &name));
+                let (keeper, held) = (&node.name, then.filter(|&it| it > 0).unwrap_or(Seq::MAX).min(newest(node, &name)));
+                if log.disk == Some(DiskStatus::Loading) {
+                    bail!(
+                        "nothing was applied: {keeper} is still reading its disk, and may hold batches that the others \
+                         lack. Run this again once it has, or stop it to give those up"
+                    );
+                } else if held > kept {
+                    bail!(
+                        "nothing was applied: {keeper} holds batches up to {held}, and the restarted log would end at \
+                         {kept}. Keep it among the stream's keepers or spares, within reach of the writer and another \
+                         keeper. Or stop it, to give those batches up"
+                    );
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(risk(&self.nodes().await?, &in_force, stream))
+    }
+}

@@ -1,0 +1,13 @@
+# A failover left batches of two seconds ago "too long ago"
+
+**Found by** a tester (a model) of the log, on real processes of 0.5.0.
+
+**How it showed.** Four jobs of small batches failed with `unchecked` after a failover.
+
+**Cause.** Keepers told a new writer of 4,096 batches, and the promise is 16,384.
+
+**Fix.** One constant serves both. A promise packs them, at about 11 B each, if the claim says that its source reads that form.
+
+**Tests.** `a_new_writer_knows_the_number_of_each_of_the_last_16384_batches`.
+
+**Cost.** A full promise takes about 180 KB, where it took 60 to 330 KB, by the length of publishers' ids.
