@@ -10,7 +10,7 @@ use rustix::process::getuid;
 
 use crate::grid::{Grid, NODES, copy, eventually};
 
-const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0"];
+const RELEASES: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0", "0.5.0"];
 /// The first release whose topology runs as it is.
 const OLDEST_LIVE: usize = 4;
 
@@ -22,7 +22,7 @@ fn left_by(release: &str) -> Grid {
 
 /// Runs a test on what each release from the `first` on left, made ready as the manual says.
 fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
-    for release in &RELEASES[first..OLDEST_LIVE] {
+    for release in &RELEASES[first.min(OLDEST_LIVE)..OLDEST_LIVE] {
         // The addresses change too, so that tests can run side by side.
         let mut grid = left_by(release);
         let draft = grid.read("topology.toml").replace("127.77.0.1", &grid.address);
@@ -37,7 +37,7 @@ fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
     let turn =
         File::create(env::temp_dir().join(format!("rankcast-stored-{}.lock", getuid().as_raw()))).unwrap();
     turn.lock().unwrap();
-    RELEASES[OLDEST_LIVE..].iter().for_each(|release| test(&mut left_by(release)));
+    RELEASES[first.max(OLDEST_LIVE)..].iter().for_each(|release| test(&mut left_by(release)));
 }
 
 #[test]
@@ -138,5 +138,23 @@ fn a_stored_high_water_mark_shows_that_the_keepers_have_lost_the_log() {
         }
         grid.start("keeper-1 keeper-2 keeper-3 source-1");
         eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
+    });
+}
+
+#[test]
+fn a_stored_consumer_history_and_address_keep_their_meaning() {
+    // Earlier releases had none.
+    on_each_from(5, |grid| {
+        grid.start("monitor");
+        let table = grid.ok("audit monitor");
+        let passed = Vec::from_iter(table.lines().filter(|row| row.contains(",no,")));
+        assert_eq!(table.lines().count(), 1 + 7 * 2);
+        assert!(
+            matches!(passed[..], [row] if row.starts_with("north,6,") && row.contains("receiver-1")),
+            "{table}"
+        );
+        grid.kill("monitor");
+        grid.start_all();
+        assert_eq!(grid.ok("subscribe receiver-1 --consumer breakers --stale --count 4 --exec cat"), "cdeg");
     });
 }

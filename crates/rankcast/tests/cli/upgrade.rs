@@ -1,4 +1,4 @@
-//! Release 0.4.0 and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+//! A release and today's build, side by side in one mesh. `.ci/upgrade` runs these from 0.4.0 and from 0.5.0.
 
 use std::{
     env,
@@ -23,7 +23,7 @@ use rustix::process::Signal;
 use crate::grid::{Grid, NODES, PATIENCE, Running, eventually, noise};
 
 /// The last step of an upgrade, which is refused while any node is left.
-const NEWEST: &str = "format = 5\n";
+const NEWEST: &str = "format = 6\n";
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 /// The stream's sources and keepers, which go first.
 const LOG: &str = "keeper-1 keeper-2 keeper-3 source-1 standby-1";
@@ -37,7 +37,9 @@ fn released() -> PathBuf {
 fn released_mesh() -> (Grid, PathBuf) {
     let mut grid = Grid::empty();
     let today = mem::replace(&mut grid.binary, released());
-    grid.ok(&format!("init . --address {}", grid.address));
+    // These tests choose the writer, as operators of 0.4.0 must.
+    let failover = if grid.ok("--version").contains("0.4.0") { "" } else { " --manual-failover" };
+    grid.ok(&format!("init . --address {}{failover}", grid.address));
     grid.start_all();
     (grid, today)
 }
@@ -313,7 +315,7 @@ fn assert_fresh_after_half_an_upgrade(killed: &str, upgraded: &str) {
 #[test]
 #[ignore = "needs a release's binary"]
 #[should_panic(expected = "known bug: it counts as stale")]
-fn a_command_keeps_its_age_while_the_release_serves_it_from_a_halted_log() {
+fn from_0_4_a_command_keeps_its_age_while_the_release_serves_it_from_a_halted_log() {
     assert_fresh_after_half_an_upgrade("keeper-1 keeper-2", "keeper-1 keeper-2");
 }
 
@@ -321,7 +323,7 @@ fn a_command_keeps_its_age_while_the_release_serves_it_from_a_halted_log() {
 #[test]
 #[ignore = "needs a release's binary"]
 #[should_panic(expected = "known bug: it counts as stale")]
-fn a_command_keeps_its_age_if_its_writer_does_not_come_back_from_the_upgrade() {
+fn from_0_4_a_command_keeps_its_age_if_its_writer_does_not_come_back_from_the_upgrade() {
     assert_fresh_after_half_an_upgrade(LOG, "keeper-1 keeper-2 keeper-3 standby-1");
 }
 
