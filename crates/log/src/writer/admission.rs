@@ -124,6 +124,11 @@ impl Admission {
         if self.hastens_until.is_some() { HASTE } else { SLACK }
     }
 
+    /// How many batches take a burst's time.
+    pub fn batches_in_a_burst(&self) -> usize {
+        (BURST_US / self.batches.batch_us) as usize
+    }
+
     /// When the next batch may go.
     pub fn opens(&self) -> Time {
         // A debt may be from when the burst was larger, as it is until a new writer has its plan.

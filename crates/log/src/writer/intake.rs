@@ -115,6 +115,10 @@ impl Waiting for Queued {
         self.ask.held_bytes().max(MAX_HELD_BYTES / MAX_HELD)
     }
 
+    fn is_small(&self) -> bool {
+        self.is_batch() && self.ask.bytes() <= MAX_BATCH_BYTES / 8
+    }
+
     fn is_batch(&self) -> bool {
         matches!(self.ask, Ask::Publish { .. })
     }
@@ -203,6 +207,7 @@ impl Intake {
         oldest: Seq,
         now: Time,
     ) -> Option<Taken> {
+        self.queue.longest_run = admission.batches_in_a_burst();
         let Queued { ticket, ask, arrived } = self.queue.pop()?;
         self.queued_bytes -= ask.held_bytes();
         let (all, epoch) = (register.ledger.next, clock.epoch);

@@ -2,8 +2,14 @@
 //!
 //! Each publisher's requests keep their order. Publishers take turns, a batch each, and one that has had no turn in this
 //! round goes first. So a lone command waits for no job, however many there are.
+//!
+//! Jobs of small batches pool their turns, and use them in runs. Only batches of about one age share a flight, so two
+//! backlogs that alternated would need a flight for each batch.
 
 use std::collections::{BTreeMap, VecDeque};
+
+/// A publisher with so many requests waiting is not sending them one by one.
+const JOB: usize = 8;
 
 /// A request that waits.
 pub trait Waiting {
@@ -11,11 +17,15 @@ pub trait Waiting {
     fn weight(&self) -> usize;
     /// Whether it uses up its publisher's turn.
     fn is_batch(&self) -> bool;
+    /// Whether it is a batch of which a generation holds many.
+    fn is_small(&self) -> bool;
 }
 
 struct Flow<T> {
     requests: VecDeque<T>,
     weight: usize,
+    /// How many more of the pooled turns it has used than it has brought.
+    ahead: isize,
 }
 
 /// Every publisher in `flows` is in just one of the two lists. An empty flow keeps its place in `old` until its turn,
@@ -25,11 +35,27 @@ pub struct Turns<T> {
     new: VecDeque<String>,
     old: VecDeque<String>,
     len: usize,
+    /// How many requests have been taken, and how many had been when each of the latest jobs last had a backlog.
+    /// A job whose window is on its way has none for a moment.
+    taken: usize,
+    jobs: BTreeMap<String, usize>,
+    /// The job that uses the pooled turns, and how many are left of its run.
+    run: (String, usize),
+    pub longest_run: usize,
 }
 
 impl<T> Default for Turns<T> {
     fn default() -> Self {
-        Self { flows: BTreeMap::new(), new: VecDeque::new(), old: VecDeque::new(), len: 0 }
+        Self {
+            flows: BTreeMap::new(),
+            new: VecDeque::new(),
+            old: VecDeque::new(),
+            len: 0,
+            taken: 0,
+            jobs: BTreeMap::new(),
+            run: Default::default(),
+            longest_run: 1,
+        }
     }
 }
 
@@ -45,13 +71,18 @@ impl<T: Waiting> Turns<T> {
 
     pub fn push(&mut self, publisher: &str, request: T) {
         if !self.flows.contains_key(publisher) {
-            self.flows.insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0 });
+            self.flows.insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0, ahead: 0 });
             self.new.push_back(publisher.into());
         }
         let flow = self.flows.get_mut(publisher).expect("it was just added");
         flow.weight += request.weight();
         flow.requests.push_back(request);
         self.len += 1;
+        if flow.requests.len() == JOB {
+            let since = self.taken.saturating_sub(self.memory());
+            self.jobs.retain(|_, &mut then| then >= since);
+            self.jobs.insert(publisher.into(), self.taken);
+        }
     }
 
     /// The request whose turn it is, and whether it goes ahead of other publishers' that came before it.
@@ -71,8 +102,11 @@ impl<T: Waiting> Turns<T> {
     /// Takes that request.
     pub fn pop(&mut self) -> Option<T> {
         self.next()?;
+        let is_pooled = self.new.is_empty() && self.pool_turn().is_some();
         let list = if self.new.is_empty() { &mut self.old } else { &mut self.new };
-        let flow = self.flows.get_mut(list.front()?)?;
+        let flow = self.flows.get_mut(if is_pooled { &self.run.0 } else { list.front()? })?;
+        flow.ahead += isize::from(is_pooled);
+        self.taken += 1;
         let request = flow.requests.pop_front()?;
         (flow.weight, self.len) = (flow.weight - request.weight(), self.len - 1);
         if request.is_batch() {
@@ -80,6 +114,31 @@ impl<T: Waiting> Turns<T> {
             self.old.push_back(publisher);
         }
         Some(request)
+    }
+
+    /// Gives the present turn to the run, if it is a small job's.
+    fn pool_turn(&mut self) -> Option<()> {
+        let owner = self.old.front().filter(|publisher| self.is_small_job(publisher))?;
+        self.flows.get_mut(owner)?.ahead -= 1;
+        if self.run.1 == 0 || !self.is_small_job(&self.run.0) {
+            let jobs = self.flows.iter().filter(|(publisher, _)| self.is_small_job(publisher));
+            let (publisher, flow) = jobs.min_by_key(|(_, flow)| flow.ahead)?;
+            self.run = (publisher.clone(), self.longest_run.clamp(1, flow.requests.len()));
+        }
+        self.run.1 -= 1;
+        Some(())
+    }
+
+    fn is_small_job(&self, publisher: &str) -> bool {
+        let was_lately = || self.jobs.get(publisher).is_some_and(|then| self.taken - then < self.memory());
+        self.flows.get(publisher).is_some_and(|Flow { requests, .. }| {
+            requests.front().is_some_and(T::is_small) && (requests.len() >= JOB || was_lately())
+        })
+    }
+
+    /// For how many requests a job is remembered: some runs, which is longer than a commit takes.
+    fn memory(&self) -> usize {
+        4 * self.longest_run
     }
 
     /// Takes the last request of the publisher that holds the most room.
@@ -100,6 +159,7 @@ impl<T: Waiting> Turns<T> {
             }
         }
         self.len -= taken.len();
+        self.taken += taken.len();
         // A source that stands by takes no turns, and must not gather idle publishers.
         self.flows.retain(|_, flow| !flow.requests.is_empty());
         [&mut self.new, &mut self.old]
@@ -121,6 +181,10 @@ mod tests {
 
         fn is_batch(&self) -> bool {
             !self.ends_with('?')
+        }
+
+        fn is_small(&self) -> bool {
+            self.is_batch()
         }
     }
 
@@ -146,6 +210,15 @@ mod tests {
         push(turns, "c2");
         assert_eq!(pop(turns, 9), "a3 b3 c2 a4");
         assert!(turns.len() == 0 && turns.flows.is_empty());
+    }
+
+    #[test]
+    fn jobs_of_small_batches_go_in_runs_and_no_other_publisher_waits_for_those() {
+        let turns = &mut Turns { longest_run: 4, ..Turns::default() };
+        (0..100).for_each(|_| push(turns, "a b"));
+        assert_eq!(pop(turns, 11), "a b a a a a b b b b a");
+        push(turns, "c c");
+        assert_eq!(pop(turns, 6), "c a a c a b");
     }
 
     #[test]
