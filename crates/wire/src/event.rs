@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Seq;
 
+/// An alarm is raised again this often while its cause lasts.
+pub const REMIND: std::time::Duration = std::time::Duration::from_secs(300);
+
 /// One line of a node's event log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]

@@ -42,8 +42,8 @@ pub struct Sighting {
 }
 
 /// For a monitor: the links that explain what the receivers saw. An error that several saw left one relay,
-/// so only relays that all of them suspect remain. An error that one receiver saw alone counts only if none
-/// of those relays explains it.
+/// so only relays that all of them suspect remain. An error that one receiver saw alone is put down to
+/// the links of those relays, if any explains it.
 pub fn narrow<'a>(sightings: impl IntoIterator<Item = &'a Sighting>) -> BTreeSet<LinkId> {
     let mut errors = BTreeMap::<_, Vec<_>>::new();
     for sighting in sightings {
@@ -63,8 +63,11 @@ pub fn narrow<'a>(sightings: impl IntoIterator<Item = &'a Sighting>) -> BTreeSet
         links.extend(suspected.filter(|(sender, _)| votes.get(sender) == most).copied());
     }
     let relays: BTreeSet<_> = links.iter().map(|&(sender, _)| sender).collect();
-    let unexplained = |seen: &&Sighting| seen.links.iter().all(|(sender, _)| !relays.contains(sender));
-    links.extend(lone.into_iter().flatten().filter(unexplained).flat_map(|seen| &seen.links));
+    for seen in lone.into_iter().flatten() {
+        let (theirs, others): (Vec<_>, Vec<_>) =
+            seen.links.iter().copied().partition(|(sender, _)| relays.contains(sender));
+        links.extend(if theirs.is_empty() { others } else { theirs });
+    }
     links.into_iter().map(|(_, link)| link).collect()
 }
 

@@ -152,6 +152,8 @@ fn a_monitor_keeps_the_relay_that_all_receivers_suspect() {
         [seen(1, &[(1, 10), (2, 20)]), seen(1, &[(1, 11), (3, 30)]), seen(2, &[(1, 10), (4, 40)])];
     assert_eq!(narrow(&sightings), [LinkId(10), LinkId(11)].into());
     assert_eq!(narrow(&sightings[2..]), [LinkId(10), LinkId(40)].into());
+    let another_link = seen(3, &[(1, 12), (5, 50)]);
+    assert_eq!(narrow(sightings.iter().chain([&another_link])), [10, 11, 12].map(LinkId).into());
     let second_liar = seen(3, &[(5, 50)]);
     assert_eq!(narrow(sightings.iter().chain([&second_liar])), [10, 11, 50].map(LinkId).into());
 }

@@ -11,7 +11,7 @@ use agenda::Agenda;
 use asker::{Asker, Ended, Task};
 use rankcast_topology::{Format, LinkId, Mesh};
 use rankcast_wire::{
-    Event, Identity, Outbox, Time,
+    Event, Identity, Outbox, REMIND, Time,
     disk::{self, Done, Op, Outcome},
     earliest,
 };
@@ -24,9 +24,8 @@ use crate::{
     witness::MARKS_IN_AN_ANSWER,
 };
 
-/// How long a disk that has failed is left alone, and how often that is told: twice in the time that an alarm is shown.
+/// How long a disk that has failed is left alone.
 const RETRY: Duration = Duration::from_secs(10);
-const REMIND: Duration = Duration::from_secs(300);
 /// Above the bookmark of the largest mesh.
 const MAX_BOOKMARK_BYTES: usize = 32 << 20;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Event, Outbox, Time};
+use rankcast_wire::{Event, Outbox, REMIND, Time};
 
 use crate::{heads::timing::RENEWAL, routes::Routes};
 
@@ -23,13 +23,13 @@ pub(super) struct Look {
     pub lacks_key: bool,
 }
 
-/// Raises each alarm once for each spell of trouble.
+/// Raises each alarm when its trouble begins, and again while that lasts.
 #[derive(Default)]
 pub(super) struct Alarms {
     next_look: Time,
     last: Option<Look>,
-    told_cut_off: bool,
-    told_behind: bool,
+    told_cut_off: Option<Time>,
+    told_behind: Option<Time>,
 }
 
 impl Alarms {
@@ -45,8 +45,10 @@ impl Alarms {
             (self.last, self.next_look) = (Some(Look::default()), out.now + STARTUP);
             return;
         };
-        self.told_cut_off &= look.cut_off;
-        self.told_behind &= look.starved.is_some() || look.lacks_key;
+        let now = out.now;
+        self.told_cut_off.take_if(|at| !look.cut_off || now.since(*at) >= REMIND);
+        self.told_behind
+            .take_if(|at| (look.starved.is_none() && !look.lacks_key) || now.since(*at) >= REMIND);
         let mut raise = |kind: &str, trouble: &str| {
             let mesh = &routes.mesh;
             let links: Vec<_> =
@@ -55,19 +57,19 @@ impl Alarms {
             let detail = format!("stream {stream}: {trouble}. Check {links}, and the relays beyond");
             out.event(Event::Alarm { kind: kind.into(), detail });
         };
-        if look.cut_off && last.cut_off && !self.told_cut_off {
-            self.told_cut_off = true;
+        if look.cut_off && last.cut_off && self.told_cut_off.is_none() {
+            self.told_cut_off = Some(now);
             raise("not_connected", "nothing recent comes from its source or its keepers");
         }
-        if look.lacks_key && last.lacks_key && !self.told_behind {
-            self.told_behind = true;
+        if look.lacks_key && last.lacks_key && self.told_behind.is_none() {
+            self.told_behind = Some(now);
             raise("falling_behind", "the topology version with a sealed batch's key has not come");
         }
         if let (Some(before), Some(lag)) = (last.starved, look.starved)
             && lag >= before
-            && !self.told_behind
+            && self.told_behind.is_none()
         {
-            self.told_behind = true;
+            self.told_behind = Some(now);
             raise(
                 "falling_behind",
                 &format!("this receiver is {lag} batches behind, and repair is not gaining"),

@@ -37,7 +37,7 @@ const MAX_EVENT_BYTES: usize = 2 << 10;
 const REPEATS: u8 = 3;
 /// How long an alarm is shown: twice the time after which a lasting one is raised again. The newest of each kind goes
 /// out for as long, since a node cannot tell whether any monitor has it.
-pub const ALARM_SHOWN: Duration = Duration::from_secs(600);
+pub const ALARM_SHOWN: Duration = rankcast_wire::REMIND.saturating_mul(2);
 
 /// A node's signed account of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]

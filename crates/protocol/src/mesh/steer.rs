@@ -66,6 +66,8 @@ pub struct Steer {
     silent: BTreeMap<NodeId, Time>,
     /// The receivers that the plans fail, each with the time to say so, unless that is done.
     unserved: BTreeMap<NodeId, (Unserved, Option<Time>)>,
+    /// When they are all told of again.
+    reminder: Time,
     planner: Option<Planner>,
     /// Counts copies of plans.
     flood: Budget,
@@ -100,6 +102,7 @@ impl Steer {
             probation: BTreeMap::new(),
             silent: BTreeMap::new(),
             unserved: BTreeMap::new(),
+            reminder: Time(0),
             planner: None,
             flood: Budget::new(COPIES_PER_SECOND, 0),
             mends: Budget::new(MENDS.0, MENDS.1),
@@ -233,6 +236,10 @@ impl Steer {
         // A plan that is still to be made may serve them.
         if self.wanted.is_some() {
             return;
+        }
+        if self.reminder <= out.now {
+            self.reminder = out.now + rankcast_wire::REMIND;
+            self.unserved.values_mut().for_each(|(_, due)| _ = due.get_or_insert(out.now));
         }
         let due = self
             .unserved

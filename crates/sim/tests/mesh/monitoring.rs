@@ -315,6 +315,18 @@ fn restart(rig: &mut Rig, name: &str) {
 }
 
 #[test]
+fn alarms_stay_on_show_for_as_long_as_a_receiver_is_cut_off() {
+    let mut rig = Rig::new(&one_relay());
+    for (blocked, time) in [(true, 700_000), (false, 10_000)] {
+        for (from, to) in [("a", "x"), ("x", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(time);
+    }
+    assert_eq!([alarms(&mut rig, "s"), alarms(&mut rig, "x")], [["unserved"], ["not_connected"]]);
+}
+
+#[test]
 fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
     let mut rig = a_trunk();
     for blocked in [true, false] {
