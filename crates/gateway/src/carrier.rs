@@ -18,7 +18,7 @@ use tracing::{info, warn};
 use crate::{
     asdu::{Asdu, cause},
     master::MOST_OPEN,
-    message::{Answer, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
+    message::{Answer, CONSUMER, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
     pace::Pace,
 };
 
@@ -39,6 +39,9 @@ pub struct Carrier {
     sources: Vec<Endpoint>,
     described: watch::Receiver<Description>,
     publisher: Mutex<Publisher>,
+    confirmer: Confirmer,
+    /// Waits for terminations are many and long, and would fill the call that new commands' need.
+    terminations: Confirmer,
     /// The receivers that the topology no longer has, each with the source's words. A batch for one would end the publisher.
     gone: watch::Sender<BTreeMap<String, String>>,
     valid_for: Duration,
@@ -66,6 +69,7 @@ impl Carrier {
         publisher: Publisher,
         valid_for: Duration,
     ) -> Arc<Self> {
+        let (confirmer, terminations) = (publisher.confirmer().clone(), Confirmer::new("", sources.clone()));
         let (admitted, commands) = mpsc::unbounded_channel();
         let (publisher, room, pace) =
             (publisher.into(), Semaphore::new(MOST_OPEN).into(), Default::default());
@@ -73,6 +77,8 @@ impl Carrier {
             sources,
             described,
             publisher,
+            confirmer,
+            terminations,
             gone: Default::default(),
             valid_for,
             room,
@@ -95,11 +101,11 @@ impl Carrier {
     }
 
     /// Finds out which of these receivers are gone, at each new topology.
-    pub async fn watch_receivers(self: Arc<Self>, confirmer: Confirmer, receivers: BTreeSet<String>) {
+    pub async fn watch_receivers(self: Arc<Self>, receivers: BTreeSet<String>) {
         let mut described = self.described.clone();
         while described.changed().await.is_ok() {
             for receiver in &receivers {
-                match confirmer.check(&Wait::of([receiver])).await {
+                match self.confirmer.check(&Wait::of([receiver])).await {
                     Ok(_) => self.gone.send_modify(|gone| _ = gone.remove(receiver)),
                     Err(Error::Refused(why)) => {
                         self.gone.send_modify(|gone| _ = gone.insert(receiver.clone(), why))
@@ -130,7 +136,7 @@ impl Carrier {
             let ((own, ended), carrier) = (oneshot::channel(), self.clone());
             let turn = Turn { before: latest.insert(command.asdu.common_address(), ended), own };
             tokio::spawn(async move {
-                let prepared = command.reply(sent, stale_at).await;
+                let prepared = command.reply(sent, &carrier.confirmer, stale_at).await;
                 if let Answer::Prepared(_) = prepared {
                     carrier.paced(|pace, _| pace.measure(clock::now().saturating_sub(asked)));
                 }
@@ -155,7 +161,7 @@ impl Carrier {
         let stale_at = *came + self.valid_for;
         let sent = self.send(command, Request::Commit(ticket), stale_at).await;
         drop(own);
-        let confirmation = match command.reply(sent, stale_at + TO_CONFIRM).await {
+        let confirmation = match command.reply(sent, &self.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
             Answer::Refused(why) => return command.refuse(&why),
             Answer::InDoubt(why) => return command.doubt(&why),
@@ -172,7 +178,7 @@ impl Carrier {
     async fn finish(&self, command: &Command, ticket: Ticket, until: Duration) {
         wait_until(self.paced(|pace, rate| pace.book(1, rate, clock::now()))).await;
         let sent = self.send(command, Request::Finish(ticket), until).await;
-        if let Answer::Rtu(end) = command.reply(sent, until).await
+        if let Answer::Rtu(end) = command.reply(sent, &self.terminations, until).await
             && end.subject() == command.asdu.subject()
             && end.cause() == cause::TERMINATION
         {
@@ -212,13 +218,21 @@ async fn wait_until(time: Duration) {
 
 impl Command {
     /// Waits for the reply to a request `until` that time on [`clock::now`].
-    async fn reply(&self, sent: Result<Receipt, String>, until: Duration) -> Answer {
+    async fn reply(&self, sent: Result<Receipt, String>, confirmer: &Confirmer, until: Duration) -> Answer {
         let patience = until.saturating_sub(clock::now());
         let receipt = match sent {
             Ok(receipt) => receipt,
             Err(why) => return Answer::Refused(why),
         };
-        match timeout(patience, receipt.replies(Wait::of([&self.receiver]).timeout(patience))).await {
+        let replies = async {
+            let (seq, wait) = (receipt.await?.number()?, Wait::of([&self.receiver]).timeout(patience));
+            match confirmer.replies(seq, &wait).await? {
+                first if first.iter().all(|reply| reply.consumer == CONSUMER) => Ok(first),
+                // This takes longer, as it waits for the gateway's acknowledgement too.
+                _ => confirmer.replies(seq, &wait.taken_by(CONSUMER)).await,
+            }
+        };
+        match timeout(patience, replies).await {
             Ok(Ok(replies)) => {
                 let answer = replies.first().and_then(|reply| serde_json::from_slice(&reply.payload).ok());
                 answer.unwrap_or_else(|| Answer::InDoubt("a consumer that is no gateway has replied".into()))

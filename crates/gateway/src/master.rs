@@ -66,10 +66,9 @@ pub async fn run(
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
     info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
     let masters = Arc::new(Semaphore::new(MOST_MASTERS));
-    let (confirmer, receivers) =
-        (publisher.confirmer().clone(), stations.values().map(|(receiver, _)| receiver.clone()));
+    let receivers = stations.values().map(|(receiver, _)| receiver.clone());
     let carrier = Carrier::start(sources, described, publisher, valid_for);
-    tokio::spawn(carrier.clone().watch_receivers(confirmer, receivers.collect()));
+    tokio::spawn(carrier.clone().watch_receivers(receivers.collect()));
     let gateway = Arc::new(Gateway { stations, carrier });
     let mut drained = clock::now();
     loop {

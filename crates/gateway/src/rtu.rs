@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rankcast_client::{Endpoint, Event, Kind, Start, Subscriber, proto::Description};
+use rankcast_client::{Batch, Endpoint, Event, Kind, Start, Subscriber, proto::Description};
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -13,12 +13,11 @@ use tracing::{info, warn};
 
 use crate::{
     connection::Connection,
-    message::{Answer, Request, Ticket},
+    message::{Answer, CONSUMER, Request, Ticket},
     session::Session,
     tickets::Tickets,
 };
 
-const CONSUMER: &str = "iec104";
 /// How soon an RTU is called again, and how long a call may take. It is on the substation's own network.
 const RETRY: Duration = Duration::from_millis(250);
 const TO_CONNECT: Duration = Duration::from_secs(5);
@@ -123,10 +122,16 @@ impl Gateway {
     }
 
     fn take(&mut self, Event { stream, kind }: Event, rtu: Option<&mut Session>) -> Result<()> {
-        self.subscriber.ack()?;
-        let Kind::Batch(batch) = kind else { return Ok(()) };
+        if let Kind::Batch(batch) = kind {
+            batch.set_taken(self.act(stream, &batch, rtu)?);
+        }
+        Ok(self.subscriber.ack()?)
+    }
+
+    /// Returns whether the batch was a request that nothing stood in the way of.
+    fn act(&mut self, stream: String, batch: &Batch, rtu: Option<&mut Session>) -> Result<bool> {
         let (Ok(request), Some(valid_for)) = (serde_json::from_slice(&batch.payload), batch.valid_for) else {
-            return Ok(());
+            return Ok(false);
         };
         let obstacle =
             batch.stale.then_some("it is stale").or(rtu.is_none().then_some("the RTU is not connected"));
@@ -147,7 +152,7 @@ impl Gateway {
             }
             (Request::Finish(ticket), _) => self.tickets.finish(asker, ticket),
         }
-        Ok(())
+        Ok(obstacle.is_none())
     }
 
     fn send_answers(&mut self) {

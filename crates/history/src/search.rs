@@ -163,8 +163,10 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                 }
                 Label::Commits(_, ref all, ref walls) => {
                     let Some((stream, seqs)) = self.recorded(&label) else { continue };
-                    self.coverage.entry(stream).or_default().record(&seqs, walls, &self.wanted.walls);
-                    if seqs == *all {
+                    let coverage = self.coverage.entry(stream).or_default();
+                    let shows_its_first = seqs == *all && !coverage.recorded.contains(&seqs.start);
+                    coverage.record(&seqs, walls, &self.wanted.walls);
+                    if shows_its_first {
                         self.found.oldest = Some(self.found.oldest.unwrap_or(u64::MAX).min(walls.start));
                     }
                 }
@@ -237,15 +239,23 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     continue;
                 }
                 taken.insert(seq..seq + 1);
-                let had = |(&node, times): (&NodeId, &RangeMap<Seq, u64>)| {
-                    let wall = times.get(&seq).map(|wall_ms| wall_ms.saturating_mul(1000));
+                // An addressee that missed the batch must show, even once the topology has lost it.
+                let (listed, times) = (
+                    entry.to.receivers(self.topology).filter(|_| !entry.to.is_everyone()).unwrap_or_default(),
+                    &times[&stream],
+                );
+                let had = |&node: &NodeId| {
+                    let wall =
+                        times.get(&node).and_then(|times| times.get(&seq)).map(|ms| ms.saturating_mul(1000));
+                    let is_listed = listed.contains(&node);
                     let had = || Had {
                         receiver: self.node_name(node),
-                        is_addressee: entry.to.include(node, self.topology) != Some(false),
+                        is_addressee: is_listed || entry.to.include(node, self.topology) != Some(false),
                         wall,
                     };
-                    (wall.is_some() || self.topology.carries(node, stream)).then(had)
+                    (wall.is_some() || is_listed || self.topology.carries(node, stream)).then(had)
                 };
+                let receivers = times.keys().chain(listed.iter().filter(|node| !times.contains_key(node)));
                 take(Record {
                     stream: self.stream_name(stream),
                     seq,
@@ -255,7 +265,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     hash: entry.hash,
                     source: self.node_name(commit.source),
                     committed: commit.wall,
-                    receivers: times[&stream].iter().filter_map(had).collect(),
+                    receivers: receivers.filter_map(had).collect(),
                 })?;
             }
         }

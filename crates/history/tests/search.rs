@@ -89,5 +89,7 @@ fn the_unrecorded_start_of_an_era_is_listed() {
 #[test]
 fn a_batch_that_was_recorded_with_two_times_is_in_one_of_two_adjoining_exports() {
     let file = history([(1..2, 101), (1..2, 99)]);
+    let mesh = Sample::new().stream("s", &["r"]).mesh();
+    assert_eq!(search((1, |_| Ok(&file)), &mesh, &Wanted::ALL, |_| Ok(())).unwrap().oldest, Some(101));
     assert_eq!([between(&file, 0..100), between(&file, 100..200)], [(vec![], vec![]), (vec![1], vec![])]);
 }

@@ -95,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
             let mut table = csv::Writer::from_writer(out);
             table.write_record(COLUMNS)?;
             while let Some(record) = next {
-                write_rows(&record, &mut table).map_err(io::Error::from)?;
+                write_rows(&record, &mut table).map_err(with_its_kind)?;
                 next = audit.next().await?;
             }
             table.flush()?;
@@ -113,6 +113,14 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(!reach.damaged, "the export may be incomplete");
     Ok(())
+}
+
+/// The library's own conversion hides that the reader has gone.
+fn with_its_kind(error: csv::Error) -> io::Error {
+    match error.kind() {
+        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
+        _ => error.into(),
+    }
 }
 
 fn write_rows(record: &BatchRecord, table: &mut csv::Writer<impl Write>) -> csv::Result<()> {

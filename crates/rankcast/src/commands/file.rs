@@ -138,13 +138,16 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
         match event {
             None => {}
             Some(Event { stream, kind: Kind::Batch(batch) }) => {
-                let Some(piece) = Piece::parse(&batch.payload) else { continue };
+                let piece = Piece::parse(&batch.payload);
+                batch.set_taken(piece.is_some());
+                let Some(piece) = piece else { continue };
                 let (path, taken) = (
                     folder.join(&piece.transfer().name),
                     spawn_blocking(move || (inbox.take(&piece), inbox)).await?,
                 );
                 inbox = taken.1;
                 let Some(verdict) = taken.0.with_context(cannot_write)? else { continue };
+                batch.set_taken(verdict.is_ok());
                 match &verdict {
                     Ok(()) => writeln!(io::stdout(), "{}", path.display())?,
                     Err(why) => warn!("{} is left as it was: {why}", path.display()),

@@ -4,7 +4,9 @@ import json
 import shutil
 import signal
 import socket
+import statistics
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -24,6 +26,13 @@ def working_plant(grid):
 def send(grid, name, contents=b"new", source="source-1"):
     (grid / name).write_bytes(contents)
     return grid.run("file", "send", source, name, "--wait", "receiver-1", "--timeout", "30s")
+
+
+def remove(grid, node):
+    grid.kill(node)
+    tables = (grid / "topology.toml").read_text().split("\n[[")
+    (grid / "topology.toml").write_text("\n[[".join(it for it in tables if f'"{node}"' not in it))
+    grid.ok("topology", "apply", "--yes", "--all")
 
 
 def mounting(line):
@@ -105,15 +114,47 @@ def test_a_burst_beyond_the_streams_rate_operates_its_first_commands_and_refuses
 
 def test_a_removed_stations_commands_cost_no_other_station_its_own(grid):
     plant, master = working_plant(grid)
-    grid.kill("receiver-2")
-    tables = (grid / "topology.toml").read_text().split("\n[[")
-    (grid / "topology.toml").write_text("\n[[".join(it for it in tables if '"receiver-2"' not in it))
-    grid.ok("topology", "apply", "--yes", "--via", "source-1")
+    remove(grid, "receiver-2")
     # The gateway asks for the topology's version once a second.
     time.sleep(5)
     for value in range(1, 41):
         master.send(value, station=17 if value % 10 else 18)
     assert [master.answer() for _ in range(40)].count(CONFIRMED) == len(plant.operated) == 36
+
+
+def test_another_consumers_replies_cost_no_command_its_answer(grid):
+    plant, master = working_plant(grid)
+    grid.process([RANKCAST, "subscribe", "receiver-1", "--consumer", "log", "--exec", "echo ok", "--reply"])
+    eventually("the consumer", lambda: "log" in grid.ok("consumers", "list", "receiver-1"))
+    plant.on_operate = lambda: time.sleep(1)
+    assert master.set(1) == CONFIRMED
+
+
+def test_connectors_confirm_no_batch_that_is_not_theirs(grid):
+    working_plant(grid)
+    grid.process(RECEIVE)
+    assert send(grid, "before").returncode == 0
+    for consumer in "iec104", "files":
+        flags = ["--to", "receiver-1", "--taken-by", consumer, "--timeout", "20s"]
+        assert "confirmed" not in grid.run("publish", "source-1", *flags, given="open").stdout
+
+
+def test_commands_that_await_terminations_hold_up_no_new_one(grid):
+    plant, master = working_plant(grid)
+    rtu = BareRtu(plant)
+
+    def seconds_for(values):
+        began = time.monotonic()
+        for value in values:
+            master.send(value)
+        for _ in values:
+            rtu.answer(rtu.take(), CONFIRMED)
+        assert all(master.answer() == CONFIRMED for _ in values)
+        return time.monotonic() - began
+
+    seconds = [seconds_for(range(first, first + 250)) for first in range(0, 13_000, 250)]
+    # Beyond 8,192, each new command's waits would queue behind the 2 s that those for terminations last.
+    assert min(seconds[-8:]) < max(1, 3 * statistics.median(seconds[:32]))
 
 
 def test_a_stations_receiver_may_be_written_in_any_case(grid):
@@ -232,3 +273,23 @@ def test_the_history_names_a_revoked_source_for_what_it_committed(grid):
     grid.start("monitor")
     eventually("the record", lambda: grid.run("trace", "monitor", "north/1").returncode == 0)
     assert json.loads(grid.ok("trace", "monitor", "north/1", "--json"))["source"] == "source-1"
+
+
+def test_the_history_shows_a_removed_addressee_that_missed_its_command(grid):
+    grid.init()
+    grid.start()
+    grid.nodes["receiver-2"].send_signal(signal.SIGSTOP)
+    grid.ok("publish", "source-1", "--to", "receiver-2", given="open")
+    eventually("the record", lambda: "receiver-2,yes,\n" in grid.ok("audit", "monitor"))
+    remove(grid, "receiver-2")
+    assert "receiver-2,yes,\n" in grid.ok("audit", "monitor")
+
+
+def test_an_export_whose_reader_has_gone_exits_as_other_commands_do(grid):
+    grid.init(rate=2000)
+    grid.start()
+    grid.publish(*["open"] * 1000)
+    eventually("the records", lambda: len(grid.ok("audit", "monitor").splitlines()) == 2001)
+    audit = grid.process([RANKCAST, "audit", "monitor"], stdout=subprocess.PIPE)
+    audit.stdout.close()
+    assert audit.wait() == 141
