@@ -31,7 +31,7 @@ pub fn import<'a>(before: &Draft, nodes: &Listed<'a, Node>) -> Result<Listed<'a,
     let mut streams = Listed::<Stream>::new();
     for (node, row) in serving() {
         let has_it = |stream: &&Stream| members(stream).any(|member| fold(member) == fold(&node.name));
-        let name = row.filled("stream").or(only).or_else(|| Some(&before.streams.iter().find(has_it)?.name));
+        let name = row.filled("stream").or_else(|| Some(&before.streams.iter().find(has_it)?.name)).or(only);
         let name =
             name.ok_or_else(|| row.error(format!("there are several streams: give {} one", node.name)))?;
         let at = streams.iter().position(|(stream, _)| fold(&stream.name) == fold(name));

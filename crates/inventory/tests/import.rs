@@ -139,3 +139,13 @@ fn comments_within_a_list_stay_through_changes_removals_and_additions() {
     after.links[1..].rotate_left(1);
     assert_eq!(text::parse(&text("topology", &rewritten)), Ok(after));
 }
+
+#[test]
+fn a_node_with_an_empty_cell_stays_in_its_stream_when_another_is_added() {
+    let nodes = NODES.replace("north", "");
+    let before = import(&nodes, LINKS).unwrap();
+    let south = ["u,source", "k4,keeper", "k5,keeper", "k6,keeper"].into_iter().zip(1..);
+    let south = String::from_iter(south.map(|(node, at)| format!("{node},10.0.1.{at}:7,,south\n")));
+    let after = import_over(&before, &(nodes + &south), &format!("{LINKS}u,r,1000,1")).unwrap();
+    assert_eq!((after.streams.len(), &after.streams[0]), (2, &before.streams[0]));
+}
