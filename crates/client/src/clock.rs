@@ -6,7 +6,7 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use nix::time::ClockId;
@@ -19,6 +19,10 @@ const ROUND: Duration = Duration::from_millis(750);
 const KEPT_ROUNDS: usize = 1200;
 /// Two machines' clocks are taken to drift apart by at most one part in this many.
 const DRIFT: u32 = 5_000;
+
+/// Time daemons slew the wall clock by less than one part in this many, and a smaller step than this is no sign of a pause.
+const SLEW: u32 = 10;
+const LEAST_STEP: Duration = Duration::from_millis(100);
 
 /// The clocks that count through a suspend, that do not, and that no time daemon slews.
 #[cfg(target_os = "linux")]
@@ -44,8 +48,33 @@ pub fn now() -> Duration {
 }
 
 /// Linux's `CLOCK_BOOTTIME`, which another process can read in one call.
-pub(crate) fn boot_time() -> Duration {
+pub fn boot_time() -> Duration {
     Duration::from_nanos(nanos(CLOCKS[0]) as u64)
+}
+
+/// Finds this machine's pauses, after which its wall clock is set right.
+#[derive(Debug)]
+pub(crate) struct Pauses {
+    looked: Duration,
+    /// The wall clock, no earlier than that.
+    pub(crate) wall: SystemTime,
+}
+
+impl Default for Pauses {
+    fn default() -> Self {
+        Self { looked: now(), wall: SystemTime::now() }
+    }
+}
+
+impl Pauses {
+    /// How long the machine may have stood still since the last call, if its wall clock has stepped forward.
+    pub(crate) fn take(&mut self) -> Option<Duration> {
+        let before = std::mem::take(self);
+        let by_wall = self.wall.duration_since(before.wall).ok()?;
+        let is_step = |until: Duration| by_wall > (until - before.looked) * (SLEW + 1) / SLEW + LEAST_STEP;
+        // The second reading rules out a wait between the first two.
+        (is_step(self.looked) && is_step(now())).then(|| by_wall - (self.looked - before.looked))
+    }
 }
 
 /// A lower bound on a peer's clock, from the readings that it has sent.
@@ -109,6 +138,9 @@ struct Readings {
     /// The first, and then the best of each round.
     best: VecDeque<Reading>,
     round_began: Duration,
+    pauses: Pauses,
+    /// This machine's pauses that no reading of this clock came before, each with when it was found.
+    unseen: Vec<(Duration, Duration)>,
 }
 
 impl StreamClock {
@@ -118,6 +150,9 @@ impl StreamClock {
             (self.lock(), Reading { shown: Duration::from_micros(shown_us), heard: now });
         if std::mem::replace(&mut own.id, id) != id || (opens && id.is_none()) {
             own.best.clear();
+        }
+        if let Some(pause) = own.pauses.take().filter(|_| own.best.is_empty()) {
+            own.unseen.push((pause, now));
         }
         if own.best.len() < 2 || now >= own.round_began + ROUND {
             own.round_began = now;
@@ -132,11 +167,13 @@ impl StreamClock {
 
     /// The least microseconds that the stream clock showed when ours showed `made`.
     pub(crate) fn stamp(&self, made: Duration) -> Option<u64> {
-        let best = &self.lock().best;
+        let Readings { best, unseen, .. } = &*self.lock();
+        let paused = unseen.iter().filter(|&&(_, found)| made < found).map(|&(pause, _)| pause).sum();
         let by = |end: usize| best.range(end.saturating_sub(2)..end).map(|it| it.at_least(made)).max();
         let by_latest = by(best.len())?;
         // Those are lower only if the stream clock has lost time since.
-        by(best.partition_point(|it| it.heard <= made).max(1)).map(|by_then| micros(by_then.min(by_latest)))
+        by(best.partition_point(|it| it.heard <= made).max(1))
+            .map(|by_then| micros(by_then.min(by_latest).saturating_sub(paused)))
     }
 
     fn lock(&self) -> MutexGuard<'_, Readings> {
@@ -178,6 +215,15 @@ mod tests {
             assert_eq!(clock.stamp(ms(made)).unwrap().div_ceil(1000), 60_000 + made);
             assert_eq!(clock.stamp(ms(9000)).unwrap().div_ceil(1000), 99_000);
         }
+    }
+
+    #[test]
+    fn a_pause_before_the_first_reading_counts_for_the_batches_from_before_it() {
+        let clock = StreamClock::default();
+        clock.lock().pauses.wall -= ms(30_000);
+        hear(&clock, 1, 90_000, 1000..3000);
+        assert!(clock.stamp(ms(900)).unwrap().abs_diff(60_900_000) < 1_000_000);
+        assert_eq!(clock.stamp(ms(1100)).unwrap().div_ceil(1000), 91_100);
     }
 
     #[test]

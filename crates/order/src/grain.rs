@@ -9,6 +9,9 @@ const SMOOTHING: f64 = 4.0;
 const PEAK_KEPT: f64 = 0.985;
 /// Below this peak, every batch is asked for. That is few requests for each answer, and leaves no hole for another round trip.
 const LEAST_STRIDE: f64 = 16.0;
+/// One generation raises the peak by this factor at most, which is undone by about 25 small ones. A writer that stalls for a
+/// moment makes one large generation among thousands of tiny ones, and strides of that size would leave nothing but holes.
+const PEAK_RISE: f64 = 1.5;
 
 pub(crate) struct Grain {
     /// Batches in a generation.
@@ -30,7 +33,7 @@ impl Grain {
     /// twice, and one that is too long costs only a round trip.
     pub fn note_generation(&mut self, batches: u64) {
         self.stride = (self.stride + (batches as f64 - self.stride) / SMOOTHING).max(batches as f64);
-        self.peak = self.stride.max(self.peak * PEAK_KEPT);
+        self.peak = (batches as f64).clamp(self.peak * PEAK_KEPT, self.peak * PEAK_RISE);
     }
 
     /// It has come by repair, and met so many requests.

@@ -7,15 +7,18 @@ use rankcast_wire::{Generation, Seq, Time};
 
 use crate::routes::Routes;
 
+/// A generation's share of a usual header, and of indexes.
+const OVERHEAD: usize = 512;
+
 /// The memory for the newest batches, which nobody is yet known to lack. By default, that is a third of a second at
 /// the full rate.
 pub(crate) fn newest_bytes(routes: &Routes) -> usize {
     routes.store_bytes() / 16
 }
 
-/// The memory that holding a generation takes, with its share of the header and of indexes.
+/// The memory that holding a generation takes.
 pub(crate) fn weight(len: usize) -> usize {
-    len + 512
+    len + OVERHEAD
 }
 
 /// A position, and how many batches from there on are its share of a store.
@@ -32,9 +35,17 @@ impl Stored for Generation {
         Generation::seqs(self)
     }
 
+    /// Any subscriber may ask for headers, and the generation then keeps its hash tree.
     fn bytes(&self) -> usize {
-        self.payload().len()
+        bytes_as_sent(self) + self.tree_bytes()
     }
+}
+
+/// A generation's bytes, and its share of a header that addressees have swollen. That is held as signed, and as read.
+pub(crate) fn bytes_as_sent(generation: &Generation) -> usize {
+    let header = generation.header();
+    let entry = header.signed().size() / header.generations.len();
+    generation.payload().len() + 2 * entry.saturating_sub(OVERHEAD / 2)
 }
 
 /// One stream's generations, each with the time at which it came. No two overlap.
@@ -76,8 +87,18 @@ impl<T: Stored> Store<T> {
     }
 
     /// The runs of these numbers that it lacks.
-    pub fn gaps(&self, seqs: &Range<Seq>) -> Vec<Range<Seq>> {
-        if seqs.is_empty() { Vec::new() } else { self.held.gaps(seqs).collect() }
+    pub fn gaps(&self, mut seqs: Range<Seq>) -> impl Iterator<Item = Range<Seq>> {
+        std::iter::from_fn(move || {
+            let gap = self.held.gaps(Some(&seqs).filter(|seqs| !seqs.is_empty())?).next()?;
+            seqs.start = gap.end;
+            Some(gap)
+        })
+    }
+
+    /// These numbers, with all that it lacks between them and the next generation on either side.
+    pub fn between_neighbours(&self, seqs: Range<Seq>) -> Range<Seq> {
+        let before = self.generations.range(..seqs.start).next_back();
+        before.map_or(0, |(last, _)| last + 1)..self.first_from(seqs.end).unwrap_or(Seq::MAX)
     }
 
     pub fn weight(&self) -> usize {

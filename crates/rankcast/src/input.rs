@@ -10,9 +10,10 @@ use std::{
     os::unix::fs::{FileTypeExt, MetadataExt},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rankcast_client::clock;
 use rustix::event::PollFlags;
 
@@ -41,11 +42,11 @@ struct Progress {
 }
 
 impl Input {
-    /// What `file` already holds counts as written at `began`, or earlier if the file's times show that.
+    /// What `file` already holds counts as written at `began`, or as early as it may have been.
     pub fn new(file: File, began: Duration) -> io::Result<Self> {
         let is_watched = !file.metadata()?.is_file();
-        let since = held_since(&file)?.map_or(began, |used| used.min(began));
-        let progress = Mutex::new(Progress { read: 0, looks: [(0, since)].into() });
+        let looks = earlier_looks(&file)?.into_iter().map(|(written, at)| (written, at.min(began)));
+        let progress = Mutex::new(Progress { read: 0, looks: looks.collect() });
         let shared = Arc::new(Shared { file, progress });
         if is_watched {
             shared.look();
@@ -70,25 +71,39 @@ impl Input {
     }
 }
 
-/// Since when a file may have held what it holds. Its times are all that the kernel keeps, and a socket has none.
-fn held_since(file: &File) -> io::Result<Option<Duration>> {
+/// What looks would have found before this command began, at the worst. The kernel keeps no time for each byte.
+fn earlier_looks(file: &File) -> io::Result<Vec<(u64, Duration)>> {
     let metadata = file.metadata()?;
     let (read, written) = (metadata.accessed()?, metadata.modified()?);
-    let since = if file.is_terminal() {
+    let ago = |age: Option<Duration>| clock::now().saturating_sub(age.unwrap_or(Duration::MAX));
+    // If a time is still to come, the wall clock has gone back, and the bytes may be of any age.
+    let at = |time: SystemTime| ago(time.elapsed().ok());
+    Ok(if file.is_terminal() {
         // When it was opened. Its other times move with every line that it shows.
-        UNIX_EPOCH + Duration::new(metadata.ctime().try_into().unwrap_or(0), metadata.ctime_nsec() as u32)
+        let opened = Duration::new(metadata.ctime().try_into().unwrap_or(0), metadata.ctime_nsec() as u32);
+        vec![(0, at(UNIX_EPOCH + opened))]
     } else if rustix::fs::fstatfs(file)?.f_type == PIPEFS_MAGIC {
         // When it was made, or last read if the kernel notes that.
-        read.min(written)
-    } else if metadata.file_type().is_fifo() && metadata.created().is_ok_and(|made| made < written) {
-        // A named pipe may have been opened just now, after days, so only its last write says anything. Some file
-        // systems never note one.
-        written
+        vec![(0, at(read.min(written)))]
+    } else if metadata.file_type().is_fifo() {
+        // A named pipe's last write dates only its last byte, and some file systems never note one.
+        let made = at(metadata.created().unwrap_or(UNIX_EPOCH));
+        vec![(0, made), (rustix::io::ioctl_fionread(file)?.saturating_sub(1), at(written).max(made))]
+    } else if metadata.file_type().is_socket() {
+        vec![(0, ago(peers_age(file)))]
     } else {
-        return Ok(None);
-    };
-    // If that is still to come, the wall clock has gone back, and the bytes may be of any age.
-    Ok(Some(clock::now().saturating_sub(since.elapsed().unwrap_or(Duration::MAX))))
+        vec![(0, Duration::MAX)]
+    })
+}
+
+/// A socket has no times, but is no older than the process at its other end.
+fn peers_age(socket: &File) -> Option<Duration> {
+    let peer = getsockopt(socket, PeerCredentials).ok()?.pid();
+    let stat = std::fs::read_to_string(format!("/proc/{peer}/stat")).ok()?;
+    // The start is the 22nd field, in ticks since the boot. The second is a name, which may hold anything.
+    let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
+    clock::boot_time()
+        .checked_sub(Duration::from_millis(1000 * ticks / rustix::param::clock_ticks_per_second()))
 }
 
 impl Shared {
@@ -172,12 +187,35 @@ mod tests {
         assert!(ages_before_the_start(screen.try_clone().unwrap(), screen));
     }
 
-    /// Nothing tells them from those that a parent has written just after it started this command.
     #[test]
-    #[should_panic(expected = "known bug: it looks fresh")]
     fn bytes_that_lay_in_a_socket_have_aged() {
         let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer), "known bug: it looks fresh");
+        let reader = File::from(OwnedFd::from(reader));
+        assert!(peers_age(&reader).is_some_and(|age| age < Duration::from_secs(3600)));
+        assert!(ages_before_the_start(reader, writer));
+    }
+
+    #[test]
+    fn bytes_that_lay_in_a_tcp_socket_have_aged() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert!(ages_before_the_start(OwnedFd::from(listener.accept().unwrap().0).into(), writer));
+    }
+
+    #[test]
+    fn a_later_write_to_a_named_pipe_makes_no_earlier_byte_young() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder.path().join("held");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let mut held = File::options().read(true).write(true).open(path).unwrap();
+        held.write_all(b"old").unwrap();
+        thread::sleep(10 * LOOK);
+        let between = clock::now();
+        thread::sleep(10 * LOOK);
+        held.write_all(b"new").unwrap();
+        let mut input = Input::new(held, clock::now()).unwrap();
+        input.read_exact(&mut [0; 6]).unwrap();
+        assert!(input.written(3) < between);
     }
 
     /// Longer than a busy machine holds a test up, and shorter than it has run.
@@ -188,7 +226,7 @@ mod tests {
         let (reader, mut writer) = io::pipe().unwrap();
         let reader = File::from(OwnedFd::from(reader));
         writer.write_all(b"x").unwrap();
-        let made = std::time::SystemTime::now() - LAIN + step;
+        let made = SystemTime::now() - LAIN + step;
         reader.set_times(std::fs::FileTimes::new().set_accessed(made).set_modified(made)).unwrap();
         let mut input = Input::new(reader, clock::now()).unwrap();
         input.read_exact(&mut [0]).unwrap();

@@ -4,7 +4,10 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use crate::proto::{self, event::Kind};
+use crate::{
+    clock::Pauses,
+    proto::{self, event::Kind},
+};
 
 /// The stream clock and this one may differ in rate by one part in this many.
 const DRIFT: u64 = 1000;
@@ -15,7 +18,12 @@ const MAX_TIES: usize = 8;
 
 /// The ties of one call.
 #[derive(Default)]
-pub(super) struct Ages(HashMap<String, Stream>);
+pub(super) struct Ages {
+    streams: HashMap<String, Stream>,
+    pauses: Pauses,
+    /// When this machine was last found to have been paused. No tie that goes by an earlier reading of its clock counts.
+    resumed_us: u64,
+}
 
 #[derive(Default)]
 struct Stream {
@@ -46,9 +54,11 @@ impl Ages {
         now: Duration,
         trip: Duration,
     ) {
-        let stream = self.0.entry(stream).or_default();
+        let stream = self.streams.entry(stream).or_default();
         (stream.withheld, stream.held_until) = (withheld, None);
-        for new in ties.into_iter().filter(|tie| is_current(tie, now, trip)) {
+        for new in
+            ties.into_iter().filter(|tie| is_current(tie, now, trip) && tie.as_of_us >= self.resumed_us)
+        {
             stream.waiting = None;
             // A tie is of use only while it is tighter than a later one, or outlasts it.
             let is_of_use =
@@ -61,10 +71,14 @@ impl Ages {
 
     /// Whether an event may be handed over now. If so, a batch has its age as of now.
     pub fn release(&mut self, event: &mut proto::Event, now: Duration, trip: Duration) -> bool {
-        if !self.0.contains_key(&event.stream) {
-            self.0.insert(event.stream.clone(), Stream::default());
+        if self.pauses.take().is_some() {
+            self.resumed_us = now.as_micros() as u64;
+            self.streams.values_mut().for_each(|stream| stream.ties.clear());
         }
-        let stream = self.0.get_mut(&event.stream).expect("it has been added");
+        if !self.streams.contains_key(&event.stream) {
+            self.streams.insert(event.stream.clone(), Stream::default());
+        }
+        let stream = self.streams.get_mut(&event.stream).expect("it has been added");
         if stream.held_until.is_some_and(|until| now < until) {
             return false;
         }
@@ -97,23 +111,42 @@ impl Ages {
 
     /// Whether a stream's batches wait for a tie.
     pub fn holds_back(&self, stream: &str, now: Duration) -> bool {
-        self.0.get(stream).is_some_and(|stream| stream.held_until > Some(now))
+        self.streams.get(stream).is_some_and(|stream| stream.held_until > Some(now))
     }
 
     /// Whether a batch has found no tie since the last came.
     pub fn lacks_tie(&self) -> bool {
-        self.0.values().any(|stream| stream.waiting.is_some())
+        self.streams.values().any(|stream| stream.waiting.is_some())
     }
 
     /// When a batch stops waiting.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
-        self.0.values().filter_map(|stream| stream.held_until).filter(|&until| now < until).min()
+        self.streams.values().filter_map(|stream| stream.held_until).filter(|&until| now < until).min()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_pause_of_the_readers_machine_a_command_waits_for_a_tie_from_since() {
+        let (mut ages, now) = (Ages::default(), Duration::from_millis(10));
+        ages.pauses.wall -= Duration::from_secs(60);
+        let stale_by = [(0, 1000), (10_000, 60_000_000)].map(|(as_of_us, most_us)| {
+            let ties = vec![proto::Tie { most_us, as_of_us, until_us: 2_000_000, ..Default::default() }];
+            ages.tie(proto::StreamTies { ties, ..Default::default() }, now, Duration::ZERO);
+            let batch = proto::Batch {
+                stamp: Some(Default::default()),
+                valid_for_ms: Some(500),
+                ..Default::default()
+            };
+            let mut event = proto::Event { kind: Some(Kind::Batch(batch)), ..Default::default() };
+            let is_released = ages.release(&mut event, now, Duration::ZERO);
+            is_released.then_some(matches!(event.kind, Some(Kind::Batch(batch)) if batch.stale))
+        });
+        assert_eq!(stale_by, [None, Some(true)]);
+    }
 
     #[test]
     fn a_batch_is_stale_by_the_age_that_it_is_handed_over_with() {

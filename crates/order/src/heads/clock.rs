@@ -9,8 +9,8 @@
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
 //! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that is shown to
-//!    have stood still vouches for nothing before, until it inherits the watch of two others. The clock then leaps by
-//!    all that a stop could have hidden in that poll.
+//!    have stood still, by another or by its [wall clock](Wall), vouches for nothing before, until it inherits the watch
+//!    of two others. The clock then leaps by all that a stop could have hidden in that poll.
 //! 6. A publisher that is ahead of the writer may have run through its stop, so nothing is stamped until keepers have answered.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -20,7 +20,7 @@ use rankcast_topology::{LinkId, NodeId, Tagged};
 use rankcast_wire::{Counter, DRIFT, Epoch, Outbox, StreamClock, Time, charter::Majority, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::stamper::Stamper;
+use super::{Wall, stamper::Stamper};
 
 /// A clock that loses less than this is not worth a word to operators, or to readers.
 pub(crate) const LEAST_STOP: Duration = Duration::from_millis(100);
@@ -106,6 +106,7 @@ pub(crate) struct Clock {
     trips: BTreeMap<LinkId, (Duration, Time)>,
     /// By the same: a clock, and the watch on it that the keeper inherits.
     watched: BTreeMap<LinkId, (Epoch, Time)>,
+    wall: Wall,
 }
 
 #[derive(Default)]
@@ -129,6 +130,16 @@ impl Clock {
             began: now,
             remembers: BTreeMap::new(),
         });
+    }
+
+    /// Looks at the wall clock, as it must before it vouches for anything. See rule 5.
+    pub fn look(&mut self, out: &Outbox) {
+        if self.wall.has_stepped(out.now, out.wall)
+            && let Some((own, (known, _))) = self.bounds(out.now).zip(self.known.as_mut())
+        {
+            known.watched = own.most;
+            self.watched.clear();
+        }
     }
 
     /// The writer's clock, once it has settled on one.

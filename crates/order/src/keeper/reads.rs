@@ -1,6 +1,10 @@
 //! The requests that wait for a keeper's disk.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use rankcast_topology::LinkId;
 use rankcast_wire::{Seq, Time};
@@ -11,7 +15,8 @@ use crate::fetch::Asked;
 const STALL: Duration = Duration::from_secs(1);
 /// Reads share the disk with commits, so they are few and short.
 const MAX_READS: usize = 2;
-const READ_BATCHES: u64 = 32;
+const READ_BYTES: usize = 128 << 10;
+const READ_BATCHES: RangeInclusive<usize> = 32..=512;
 
 /// Flights to read from the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +64,9 @@ impl Reads {
         self.waiting.remove(&link);
     }
 
-    pub fn next(&mut self) -> Option<Read> {
+    /// The next read, of batches that are declared to be so long.
+    pub fn next(&mut self, batch_bytes: usize) -> Option<Read> {
+        let most = (READ_BYTES / batch_bytes).clamp(*READ_BATCHES.start(), *READ_BATCHES.end()) as u64;
         if self.running.len() >= MAX_READS {
             return None;
         }
@@ -69,7 +76,7 @@ impl Reads {
         let (link, seqs) = after.into_iter().chain(before).find_map(|(&link, seqs)| {
             let (&first, _) = seqs.iter().filter(|(seq, _)| unread(seq)).min_by_key(|(_, (came, _))| came)?;
             let seqs = seqs.range(first + 1..).map(|(&seq, _)| seq).filter(unread);
-            let run = seqs.zip(first + 1..first + READ_BATCHES).take_while(|(seq, next)| seq == next).count();
+            let run = seqs.zip(first + 1..first + most).take_while(|(seq, next)| seq == next).count();
             Some((link, first..first + 1 + run as u64))
         })?;
         self.turn = Some(link);
@@ -113,7 +120,7 @@ mod tests {
             assert!(reads.add(Asked { link: LinkId(0), key, until: Time::NEVER }, 8, Time(at)));
         }
         let order = std::iter::from_fn(|| {
-            let ticket = reads.next()?.ticket;
+            let ticket = reads.next(48_000)?.ticket;
             reads.end(ticket, Time(5)).inspect(|seqs| drop(reads.settle(seqs.clone())))
         });
         assert_eq!(Vec::from_iter(order), [10..11, 900..902, 20..21, 30..31]);

@@ -170,8 +170,10 @@ impl Cursor {
         if self.credit == 0 && self.moved.is_some_and(|moved| out.now >= moved + SATED) {
             self.run = 0;
         }
-        if self.ties != *clock.ties() {
-            self.ties = clock.ties().clone();
+        let ties = clock
+            .ties_for(|| store.gaps(self.position..horizon.next).any(|gap| !horizon.used(gap).is_empty()));
+        if self.ties != *ties {
+            self.ties = ties.into_owned();
             out.reply(Reply { ticket: self.ticket, answer: Answer::Ties(self.ties.clone()) });
         }
         let mut gaps = Vec::new();

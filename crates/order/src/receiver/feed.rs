@@ -22,6 +22,10 @@ const RELAPSE: Duration = Duration::from_secs(15);
 /// It then stays on repair for this long, so that it spends at most a third of its time on a feed that stalls it.
 const STAY: Duration = RELAPSE.saturating_mul(2);
 
+/// So many missing runs are counted at every input. More are counted only once in a time that is short beside [`UNSEEN`].
+const MOST_RUNS: usize = 32;
+const RECOUNT: Duration = Duration::from_millis(20);
+
 /// Decides when a receiver leaves the live feed, and when it merges into it again.
 #[derive(Default)]
 pub(super) struct Merge {
@@ -38,6 +42,8 @@ pub(super) struct Merge {
     fruitless_since: Option<Time>,
     /// While the feed stands in for such repair: when that began, or the feed last brought a batch.
     standing_in: Option<Time>,
+    /// The last count of over [`MOST_RUNS`] runs, unless it came to more than matters, and until when it stands.
+    count: (Option<u64>, Time),
     /// When a batch last came, by either way.
     pub arrived: Time,
 }
@@ -77,7 +83,7 @@ impl Merge {
     /// log is known to hold, which are not yet asked for. One that `must_leave` the feed does so whatever it lacks.
     pub fn update(
         &mut self,
-        missing: impl Iterator<Item = Range<Seq>>,
+        mut missing: impl Iterator<Item = Range<Seq>>,
         must_leave: bool,
         newest: Range<Seq>,
         routes: &Routes,
@@ -91,7 +97,22 @@ impl Merge {
         let width = in_flight + routes.batches_in(HEARTBEAT);
         let seam = self.merged_at.as_ref().map_or(0..0, |known| known.start..known.end + width);
         let in_seam = |run: &Range<Seq>| run.end.min(seam.end).saturating_sub(run.start.max(seam.start));
-        let lacks: u64 = missing.map(|run| run.end - run.start - in_seam(&run)).sum();
+        // A backlog may have thousands of runs, so it counts no further than matters.
+        let add = |lacks: u64, run: Range<Seq>| {
+            Some(lacks + (run.end - run.start - in_seam(&run))).filter(|&lacks| lacks <= in_flight + unseen)
+        };
+        let counted = missing.by_ref().take(MOST_RUNS).try_fold(0, add);
+        let mut rest = missing.peekable();
+        let lacks = match counted {
+            Some(counted) if rest.peek().is_some() => {
+                if now >= self.count.1 {
+                    self.count = (rest.try_fold(counted, add), now + RECOUNT);
+                }
+                self.count.0
+            }
+            all => all,
+        };
+        let lacks = lacks.unwrap_or(u64::MAX);
         if !self.behind {
             self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
             if must_leave || self.short_since.is_some_and(|since| now >= since + UNSEEN) {

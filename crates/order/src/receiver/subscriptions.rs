@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_wire::{
-    Counter, Event, Generation, History, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
+    Counter, Event, Generation, History, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
     api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
     saved_history,
 };
@@ -17,6 +17,7 @@ use super::{
     clock::Clock,
     cursor::Cursor,
     doubt::Doubt,
+    holes::Holes,
     horizon::Horizon,
     losses::{Losses, Owed},
     opener::Opener,
@@ -26,7 +27,6 @@ use super::{
 use crate::{
     Head,
     fetch::{ASK_LIFE, Fetcher, Owner, Ranks},
-    grain::Grain,
     routes::{CATCH_UP, Routes},
     store::Store,
 };
@@ -90,8 +90,7 @@ pub(super) struct Subscriptions {
     cancelled: Cancelled,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
     overflows: bool,
-    /// Whether a generation of several batches has ever come. See [`crate::grain`].
-    bundled: bool,
+    holes: Holes,
 }
 
 impl Subscriptions {
@@ -255,7 +254,7 @@ impl Subscriptions {
     /// Holds a generation, and returns whether this receiver has it for the first time.
     pub fn insert(&mut self, batch: Generation, now: Time) -> bool {
         let seqs = batch.seqs();
-        self.bundled |= batch.info().batches() > 1;
+        self.holes.arrived(seqs.clone());
         let follows = |(next, history)| history == 0 && seqs.contains(&(next - 1));
         let doubted = self.pending.iter_mut().filter(|pending| pending.position().is_some_and(follows));
         doubted.for_each(|pending| pending.doubt.previous(&batch));
@@ -360,8 +359,12 @@ impl Subscriptions {
             let unread = self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX);
             self.store.drop_below(unread, Duration::ZERO, out.now);
         }
-        // What has come is delivered even after its expiry, unless a reader has left it for as long again.
-        self.store.drop_below(horizon.oldest(), 2 * routes.mesh.retention, out.now);
+        // What has come is delivered even after its expiry, unless a reader has left it for as long again. A
+        // reader that had no tie may have waited for one instead.
+        let left = 2 * routes.mesh.retention;
+        if clock.tied_for(out.now) >= left {
+            self.store.drop_below(horizon.oldest(), left, out.now);
+        }
         while self.store.weight() > routes.store_bytes()
             && let Some(seqs) = self.store.evict(&Vec::from_iter(self.shares(routes)))
         {
@@ -392,11 +395,10 @@ impl Subscriptions {
         horizon: &Horizon,
         fetcher: &mut Fetcher<Seq>,
         routes: &Routes,
+        now: Time,
     ) {
-        let stride = routes.grain.stride();
-        if self.bundled {
-            self.fetch_between(lately_expired.end, &routes.grain, horizon, fetcher);
-        }
+        let (grain, stride) = (&routes.grain, routes.grain.stride());
+        self.holes.fetch((&self.cursors, &self.store), lately_expired.end, grain, horizon, fetcher, now);
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
         }
@@ -412,6 +414,8 @@ impl Subscriptions {
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach =
                 if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
+            // Strides that ran further ahead would fill the windows with requests that bring no batch nearer to delivery.
+            let reach = if stride > 1 { reach.min(routes.strides_reach()) } else { reach };
             let due = horizon.first(true);
             let lately_expired = if cursor.timely { due..due } else { lately_expired.clone() };
             let start = cursor.fetched_to.max(cursor.position);
@@ -421,30 +425,12 @@ impl Subscriptions {
             let end = ripe.min(cursor.position.max(held.min(lately_expired.end)) + reach);
             let mut missing = self
                 .store
-                .gaps(&(start..end))
-                .into_iter()
+                .gaps(start..end)
                 .flat_map(|gap| gap.step_by(stride))
                 .filter(|&seq| !horizon.is_void(seq));
             let free = most.saturating_sub(fetcher.wanted(owner));
             missing.by_ref().take(free).for_each(|seq| fetcher.want(seq, owner, Time::NEVER));
             cursor.fetched_to = missing.next().unwrap_or(end.max(start));
-        }
-    }
-
-    /// Asks for what the strides have passed over: every run that is missing, from `oldest` on, has a request in it.
-    fn fetch_between(&self, oldest: Seq, grain: &Grain, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
-        for cursor in &self.cursors {
-            let first = cursor.position.max(oldest).max(horizon.first(cursor.timely));
-            for run in
-                self.store.gaps(&(first..cursor.fetched_to)).into_iter().flat_map(|gap| horizon.used(gap))
-            {
-                if fetcher.first_wanted(run.clone()).is_none() {
-                    let step = grain.stride_within(run.end - run.start);
-                    run.step_by(step)
-                        .take(MAX_BUNDLE_BATCHES)
-                        .for_each(|seq| fetcher.want(seq, cursor.owner, Time::NEVER));
-                }
-            }
         }
     }
 
@@ -468,9 +454,9 @@ impl Subscriptions {
 
     /// The runs below `end` that the foremost subscription still needs from the mesh.
     pub fn missing(&self, end: Seq, horizon: &Horizon) -> impl Iterator<Item = Range<Seq>> {
-        let gaps = self.store.gaps(&(self.front().map_or(end, |front| front.position)..end));
+        let gaps = self.store.gaps(self.front().map_or(end, |front| front.position)..end);
         // Void numbers are not needed, so each run is shortened by as many as it has.
-        gaps.into_iter().map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
+        gaps.map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
     }
 }
 

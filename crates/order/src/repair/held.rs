@@ -9,7 +9,7 @@ use rankcast_wire::{FlightHeader, Generation, Seq, Time};
 use super::{parcel::shape, part::MAX_TRAIL_BYTES};
 use crate::{
     message::{Body, RepairMessage},
-    store::{Stored, weight},
+    store::{Stored, bytes_as_sent, weight},
 };
 
 /// A link is found down within 3 s, and the flights that were on it are a little older.
@@ -88,7 +88,7 @@ impl Stored for Held {
 
     fn bytes(&self) -> usize {
         match self {
-            Self::Whole(batch) => batch.bytes(),
+            Self::Whole(batch) => bytes_as_sent(batch),
             Self::Part(packets, _) => packets.bytes(),
         }
     }

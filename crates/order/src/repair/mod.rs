@@ -5,6 +5,7 @@ mod gather;
 mod held;
 mod parcel;
 mod part;
+mod rush;
 mod short;
 mod supply;
 
@@ -15,6 +16,7 @@ pub(crate) use parcel::Dispatch;
 pub use part::SpoiledPart;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Seq, Topic, decode};
+pub(crate) use rush::Rush;
 pub(crate) use supply::{Arrival, Supply};
 
 use crate::{fetch::Asked, message::RepairMessage};

@@ -99,3 +99,18 @@ fn no_age_is_too_low_for_a_live_or_a_late_reader_after_random_short_stops_restar
         world.assert_complete(x);
     }
 }
+
+#[test]
+fn stops_of_the_whole_log_add_up_at_a_running_receiver_although_each_is_as_short_as_jitter() {
+    let mut world = World::new(&chain(), 1);
+    world.run(secs(3));
+    world.publish(1, 100);
+    for _ in 0..12 {
+        KEEPERS.iter().chain(&["s"]).for_each(|node| world.stop(node, ms(7)));
+        world.run(secs(1));
+    }
+    world.run(secs(3));
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(1));
+    assert!(world.clients[x].batches[0].age.is_some());
+}

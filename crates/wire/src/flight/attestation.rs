@@ -122,9 +122,16 @@ pub(super) struct Tree(Vec<Vec<Hash>>);
 
 impl Tree {
     /// Takes at least one leaf.
-    pub fn new(leaves: Vec<Hash>) -> Self {
+    pub fn new(mut leaves: Vec<Hash>) -> Self {
+        leaves.shrink_to_fit();
         let above = |level: &Vec<Hash>| (level.len() > 1).then(|| level.chunks(2).map(node).collect());
         Self(std::iter::successors(Some(leaves), above).collect())
+    }
+
+    /// The most memory that one of so many leaves takes.
+    pub fn bytes(leaves: usize) -> usize {
+        let levels = leaves.next_power_of_two().ilog2() as usize + 1;
+        (2 * leaves + levels) * size_of::<Hash>() + 2 * levels * size_of::<Vec<Hash>>()
     }
 
     pub fn root(&self) -> Hash {

@@ -105,6 +105,11 @@ impl Generation {
         self.seqs().map_while(move |seq| self.batch(seq))
     }
 
+    /// The most memory that its batches' attestations add to it.
+    pub fn tree_bytes(&self) -> usize {
+        self.tree.as_ref().map_or(0, |_| Tree::bytes(self.info().batches() as usize))
+    }
+
     /// The siblings on the way from a bundled batch to the root.
     pub(super) fn path(&self, place: u16) -> Vec<Hash> {
         let leaves = self.clone().batches().map(|batch| leaf(batch.info(), batch_hash(batch.payload())));

@@ -1,0 +1,73 @@
+//! Stops that only wall clocks show, as they are set right afterwards.
+
+use rankcast_wire::{Age, api::Start};
+
+use crate::{
+    chain,
+    world::{World, ms, secs},
+};
+
+const MACHINES: [&str; 5] = ["s", "s-k1", "s-k2", "s-k3", "x"];
+
+fn pause(world: &mut World, machines: &[&str]) {
+    machines.iter().for_each(|node| world.stop(node, secs(5)));
+    machines.iter().for_each(|node| world.step_wall(node, secs(5)));
+    world.run(secs(7));
+}
+
+/// Its client checks that no age is too low.
+fn assert_only_later_commands_are_fresh(world: &mut World) {
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(2));
+    world.publish(1, 100);
+    world.run(ms(100));
+    world.assert_complete(x);
+    let (last, earlier) = world.clients[x].batches.split_last().unwrap();
+    assert!(!last.stale && earlier.iter().all(|got| got.stale));
+}
+
+#[test]
+fn a_pause_of_the_whole_log_makes_nothing_young_at_a_receiver_that_starts_later() {
+    for dead in 0..3 {
+        let mut world = World::new(&chain(), 1);
+        world.kill("x");
+        world.load(50, 100, secs(1));
+        let (paused, dead) = MACHINES[..4].split_at(4 - dead);
+        dead.iter().for_each(|keeper| world.kill(keeper));
+        pause(&mut world, paused);
+        dead.iter().chain(&["x"]).for_each(|node| world.start(node));
+        assert_only_later_commands_are_fresh(&mut world);
+    }
+}
+
+#[test]
+fn a_pause_of_the_whole_log_together_with_the_receiver_makes_nothing_young() {
+    let mut world = World::new(&chain(), 1);
+    let slow = world.subscribe("x", Start::At(1));
+    world.load(50, 100, secs(1));
+    pause(&mut world, &MACHINES);
+    assert_eq!((world.age_at_hand_over(slow, 1).0, world.clients[slow].recalls), (Age::Unknown, 1));
+    assert_only_later_commands_are_fresh(&mut world);
+}
+
+#[test]
+fn wall_clocks_that_step_in_turn_cost_no_age() {
+    let mut world = World::new(&chain(), 1);
+    let early = world.subscribe("x", Start::At(1));
+    for node in MACHINES {
+        world.step_wall(node, secs(3600));
+        world.load(50, 100, secs(2));
+    }
+    world.start("y");
+    let late = world.subscribe("y", Start::At(1));
+    world.run(secs(2));
+    for client in [early, late] {
+        world.assert_complete(client);
+        assert!(
+            world.clients[client]
+                .batches
+                .iter()
+                .all(|got| got.age.is_some_and(|age| age < got.latency + ms(100)))
+        );
+    }
+}
