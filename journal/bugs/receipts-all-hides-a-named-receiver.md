@@ -6,6 +6,6 @@
 
 **Cause.** With `all`, the addressees took the place of every name.
 
-**Fix.** The other names are checked against the addressees, as they are without `all`.
+**Fix.** The other names are checked against the addressees, as they are without `all`. `publish` also checks that before it sends, where it used to commit the batch first.
 
 **Test.** `cli/taken.rs`: `a_receiver_that_is_named_beside_all…`.

@@ -30,7 +30,7 @@ pub fn open(
     let mut names = Names::default();
     let begin = move |request: proto::WaitRequest| {
         let (node, mesh, id) = (node.clone(), node.mesh(), request.id);
-        let wait = read(&node, &mesh, &mut names, request).map_err(|reason| Failure { reason, retry: false });
+        let wait = read(&node, &mesh, &mut names, request).map_err(refusal);
         async move { Ok(write(&mesh, id, async { answer(&node, wait?).await }.await)) }
     };
     requests.map_ok(begin).try_buffer_unordered(OPEN_IN_A_CALL).boxed()
@@ -77,11 +77,15 @@ async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waite
         return Ok(Waited { lacking: wait.who.to_vec(), ..Waited::default() });
     }
     let status = match ask(node, Lane::Stream(stream), |ticket| Request::Wait { ticket, wait }).await {
-        Ok(Answer::Waited(waited)) => return waited.map_err(|reason| Failure { reason, retry: false }),
+        Ok(Answer::Waited(waited)) => return waited.map_err(refusal),
         Ok(other) => failure(other),
         Err(status) => status,
     };
-    Err(Failure { reason: status.message().into(), retry: true })
+    Err(Failure { reason: status.message().into(), retry: true, ..Failure::default() })
+}
+
+fn refusal(reason: String) -> Failure {
+    Failure { reason, ..Failure::default() }
 }
 
 fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitReply {
@@ -99,6 +103,10 @@ fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitRe
             replies: replies.into_iter().map(reply).collect(),
             failure: None,
         },
-        Err(failure) => proto::WaitReply { id, failure: Some(failure), ..Default::default() },
+        Err(failure) => proto::WaitReply {
+            id,
+            failure: Some(Failure { topology_version: mesh.version, ..failure }),
+            ..Default::default()
+        },
     }
 }

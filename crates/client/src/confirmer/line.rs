@@ -8,7 +8,9 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use crate::{Client, Endpoint, Error, proto};
 
 /// Where an answer goes, with the place of its source in the list.
-pub(super) type Answers = UnboundedSender<(usize, Result<proto::WaitReply, Error>)>;
+pub(super) type Answers = UnboundedSender<(usize, Result<proto::WaitReply, Failure>)>;
+/// Why a source gave no answer, and the version of its topology, or 0 if it has not said.
+pub(super) type Failure = (Error, u64);
 type Question = (proto::WaitRequest, Answers);
 
 /// It connects at its first question, and again at the first after a failure.
@@ -40,7 +42,7 @@ async fn run(source: (usize, Endpoint), mut asked: UnboundedReceiver<Question>) 
             let unsent = std::iter::from_fn(|| asked.try_recv().ok()).map(|(_, answers)| answers);
             open.into_values()
                 .chain(unsent)
-                .for_each(|answers| _ = answers.send((source.0, Err(error.clone()))));
+                .for_each(|answers| _ = answers.send((source.0, Err((error.clone(), 0)))));
         }
     }
 }
@@ -77,10 +79,10 @@ async fn call(
     }
 }
 
-fn read(mut reply: proto::WaitReply) -> Result<proto::WaitReply, Error> {
+fn read(mut reply: proto::WaitReply) -> Result<proto::WaitReply, Failure> {
     match reply.failure.take() {
-        Some(failure) if failure.retry => Err(Error::Unavailable(failure.reason)),
-        Some(failure) => Err(Error::Refused(failure.reason)),
+        Some(failure) if failure.retry => Err((Error::Unavailable(failure.reason), failure.topology_version)),
+        Some(failure) => Err((Error::Refused(failure.reason), failure.topology_version)),
         None => Ok(reply),
     }
 }

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use line::Line;
+use line::{Failure, Line};
 use rangemap::RangeMap;
 use tokio::{
     sync::mpsc,
@@ -143,6 +143,8 @@ impl Confirmer {
         let first_ask = |source| Some(if Some(source) == serving { began } else { began + slice });
         let (mut asks, due) =
             (Vec::from_iter((0..lines.len()).map(first_ask)), began + wait.timeout.min(YEARS));
+        // Each source's latest failure since one last served.
+        let mut failures = vec![None; lines.len()];
         while let now = Instant::now()
             && now < due + GRACE
         {
@@ -156,6 +158,7 @@ impl Confirmer {
             match answer {
                 Ok(reply) => {
                     writer.store(source, Relaxed);
+                    failures.fill(None);
                     let mut reply = merge(standing.ok(), reply);
                     take.iter_mut().for_each(|take| reply.replies.drain(..).for_each(take));
                     if reply.lacking.len() == reply.left_out.len() || seq == 0 || now >= due {
@@ -171,18 +174,32 @@ impl Confirmer {
                 Err(_) if serving.is_some_and(|serving| serving != source) => {
                     asks[source] = Some(now + slice)
                 }
-                Err(Error::Unavailable(cause)) => {
+                Err(failure) => {
                     if serving.take().is_some() {
                         asks.iter_mut().flatten().for_each(|ask| *ask = now);
                     }
                     asks[source] = Some(now + slice / RETRIES_IN_A_SLICE);
-                    standing = standing.or(Err(Error::Unavailable(cause)));
+                    if let (error @ Error::Unavailable(_), _) = &failure {
+                        standing = standing.or(Err(error.clone()));
+                    }
+                    failures[source] = Some(failure);
+                    if let Some(refusal) = refusal(&failures).filter(|_| !failures.contains(&None)) {
+                        return Err(refusal);
+                    }
                 }
-                Err(refusal) => return Err(refusal),
             }
         }
-        standing
+        refusal(&failures).map_or(standing, Err)
     }
+}
+
+/// A refusal that no newer topology puts in doubt. A source that is cut off does not know the names that have been added.
+fn refusal(failures: &[Option<Failure>]) -> Option<Error> {
+    let newest = failures.iter().flatten().map(|&(_, version)| version).max()?;
+    let stands = |(error, version): &&Failure| {
+        !matches!(error, Error::Unavailable(_)) && [0, newest].contains(version)
+    };
+    failures.iter().flatten().find(stands).map(|(error, _)| error.clone())
 }
 
 /// Two sources' answers may overlap, and come in either order. Only a receiver that still lacked is heard, so none is twice.

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rankcast_client::{Client, Confirmer, Endpoint, Error, Outcome, Publisher, Reply, Unconfirmed, Wait};
+use rankcast_topology::Directory;
 use serde_json::json;
 use tokio::{
     sync::mpsc::UnboundedSender,
@@ -59,6 +60,17 @@ impl Confirming {
         let (confirmer, wait) =
             (publisher.confirmer().clone(), args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout));
         confirmer.check(&wait).await?;
+        let named = Vec::from_iter(args.wait.iter().filter(|name| !Directory::is_all(name)));
+        if !(args.to.is_empty() || named.is_empty()) {
+            let addressees =
+                BTreeSet::from_iter(confirmer.check(&Wait::of(&args.to).timeout(timeout)).await?);
+            let awaited = confirmer.check(&Wait::of(named).timeout(timeout)).await?;
+            if let Some(other) = awaited.iter().find(|&receiver| !addressees.contains(receiver)) {
+                return Err(Error::Refused(format!(
+                    "the job is not addressed to {other}, whom --wait names"
+                )));
+            }
+        }
         Ok(Some(Self { confirmer, wait, replies: args.replies }))
     }
 

@@ -1,9 +1,9 @@
 //! True receipts and replies outlast takeovers and restarts.
 
-use rankcast_client::Wait;
+use rankcast_client::{Confirmer, Wait};
 
 use crate::{
-    grid::{Grid, eventually},
+    grid::{Grid, PATIENCE, copy, eventually},
     taken::{breakers, confirmer, has, next_batch, took},
 };
 
@@ -83,4 +83,27 @@ fn a_receivers_times_outlast_its_restart_while_the_monitor_is_away() {
 
 fn has_written(grid: &Grid, kind: &str) -> bool {
     grid.path(&format!("receiver-1/consumers.{kind}-0")).metadata().is_ok_and(|file| file.len() > 0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_with_an_old_topology_fails_no_wait_for_a_new_group() {
+    let mut grid = Grid::new();
+    // This copy of the standby hears nobody, as its neighbours will know it by another key.
+    copy(&grid.path("standby-1"), &grid.path("cut-off"));
+    grid.start_all();
+    let old = grid.ok("keygen show standby-1");
+    grid.edit("topology.toml", old.trim(), grid.ok("keygen rotate standby-1").trim());
+    grid.edit("topology.toml", "name = \"receiver-1\"\n", "name = \"receiver-1\"\ngroups = ['east']\n");
+    grid.ok("topology apply --yes --wait 50s");
+    grid.kill("standby-1");
+    grid.start("cut-off");
+    grid.pipe("publish source-1 --timeout 50s", b"x");
+    let wait = async |name| {
+        let confirmer = Confirmer::new("", grid.endpoints(["cut-off", "source-1"]));
+        confirmer.wait(1, &Wait::of([name]).timeout(PATIENCE)).await
+    };
+    assert_eq!(wait("east").await, Ok(()));
+    assert!(wait("west").await.unwrap_err().to_string().contains("no receiver or group is named"));
+    let alone = Confirmer::new("", grid.endpoints(["cut-off"])).check(&Wait::of(["east"])).await;
+    assert!(alone.is_err(), "the copy has heard of the new topology");
 }

@@ -54,7 +54,7 @@ async fn a_command_that_lay_unread_when_its_consumer_moved_to_a_fallback_is_not_
     let grid = Grid::running();
     grid.pipe("publish source-1 --timeout 50s --format lines --to receiver-1", b"run\nnever run");
     let mut consumer = grid.command("subscribe receiver-1 --fallback receiver-2 --consumer breakers --exec");
-    consumer.arg("cat; echo; for _ in $(seq 600); do [ -e go ] && break; sleep 0.1; done");
+    consumer.arg("cat; echo; while [ -e topology.toml ] && ! rm go 2>/dev/null; do sleep 0.1; done");
     let mut consumer = Running(consumer.stdout(Stdio::piped()).spawn().unwrap());
     consumer.prints("run");
     grid.delivers("receiver-1", "run");
@@ -179,13 +179,15 @@ fn a_resumed_job_waits_for_the_batches_of_its_earlier_run_too() {
     );
 }
 
-#[test]
-fn a_receiver_that_is_named_beside_all_must_be_an_addressee() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receiver_that_is_named_beside_all_must_be_an_addressee() {
     let grid = Grid::running();
     grid.pipe("publish source-1 --timeout 50s --to receiver-1 --wait all,receiver-1", b"x");
-    assert!(
-        failure(&grid, "--to receiver-1 --wait all,receiver-2").contains("is not addressed to receiver-2")
-    );
+    let refusal =
+        confirmer(&grid).wait(1, &Wait::of(["all", "receiver-2"]).timeout(PATIENCE)).await.unwrap_err();
+    assert!(refusal.to_string().contains("is not addressed to receiver-2"), "{refusal}");
+    let refusal = failure(&grid, "--to receiver-1 --wait all,receiver-2");
+    assert!(refusal.contains("nothing was sent: the job is not addressed to receiver-2"), "{refusal}");
 }
 
 #[test]
