@@ -10,4 +10,6 @@
 
 **Test.** `cli/taken.rs`: `a_subscriber_that_joins_past_an_unread_batch_does_not_confirm_it` and `a_receiver_confirms_nothing_that…`.
 
+**What the fix broke.** A call read no requests while its ring was full, so a busy reader's receipt waited for its next read. The test showed that under load. A task now takes them meanwhile (`service/src/attended.rs`).
+
 **Cost.** A hung subscriber holds its receiver's receipts back. A busy client sends up to 100 more small requests a second, and an embedded reader may wake its lane for each batch. With a client of 0.5.0, a receipt comes up to 0.5 s later.

@@ -10,4 +10,4 @@
 
 **Test.** `cli/lost_receipts.rs`: `a_batch_that_was_in_hand…`. `mesh/receipts.rs`: `an_expired_batch_is_confirmed…`. The tests of `consumers/answers.rs`.
 
-**Cost.** A write for each reply, and up to 16 MB of disk for a stream.
+**Cost.** A reply from Python took 1.0 to 1.1 ms, against 0.6 to 0.8, in three alternating runs on a busy machine. It takes up to 16 MB of disk for a stream.

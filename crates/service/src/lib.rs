@@ -1,6 +1,7 @@
 //! Runs a node, and serves `rankcast.proto` on top of it.
 
 mod access;
+mod attended;
 mod bars;
 mod bundle;
 mod calls;

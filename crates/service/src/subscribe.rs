@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::{
     StreamExt, TryStreamExt,
-    stream::{self, BoxStream, Fuse},
+    stream::{BoxStream, Fuse},
 };
 use prost::Message;
 use rankcast_client::{
@@ -25,6 +25,7 @@ use tonic::Status;
 
 use crate::{
     access::Identity,
+    attended,
     bundle::BUNDLE_BYTES,
     calls::Requests,
     consumers::{self, Consuming},
@@ -60,7 +61,7 @@ pub async fn open(
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
     let ties = first.call_id.filter(|_| owed).map(|id| tied.open(id, feed.ties(), (first.clock_us, now())));
-    let mut call = Call {
+    let call = Call {
         feed,
         receiver: consuming.as_ref().map(|_| readings::receiver_id(node)),
         consuming,
@@ -72,10 +73,14 @@ pub async fn open(
         headers: first.headers,
         all_gaps: first.all_gaps,
         passed: first.passed,
-        forked: None,
+        end: None,
         owed,
     };
-    let replies = stream::poll_fn(move |context| call.poll_reply(context).map(Some));
+    let replies = attended::replies(call, Call::poll_reply, |call, context| {
+        if let Err(end) = call.take_requests(context) {
+            call.end = Some(end);
+        }
+    });
     Ok(consumers::once_saved(node.consumers(), from_now, replies).boxed())
 }
 
@@ -94,16 +99,13 @@ struct Call {
     all_gaps: bool,
     passed: bool,
     /// What ends the call, once the events before it have been sent.
-    forked: Option<Status>,
+    end: Option<Status>,
     /// Whether a request waits for a reply.
     owed: bool,
 }
 
 impl Call {
-    /// The events that are ready. It never waits for more.
-    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
-        self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
-        self.forked.clone().map_or(Ok(()), Err)?;
+    fn take_requests(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
@@ -118,6 +120,14 @@ impl Call {
                 self.owed = true;
             }
         }
+        Ok(())
+    }
+
+    /// The events that are ready. It never waits for more.
+    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
+        self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
+        self.end.clone().map_or(Ok(()), Err)?;
+        self.take_requests(context)?;
         // A client with no window need send nothing more, so only the call's going on can show that it is there.
         if let (Some(consuming), None) = (&self.consuming, &self.window) {
             consuming.note_alive(&self.feed, false);
@@ -132,7 +142,7 @@ impl Call {
             }
             let event = match polled {
                 Poll::Ready(Ok(event)) if !self.all_gaps && may_hide_a_fork(&event.delivery) => {
-                    self.forked = Some(Status::failed_precondition(format!(
+                    self.end = Some(Status::failed_precondition(format!(
                         "stream {}: its log was restarted, and lacks batches that this subscriber took. Their numbers may have \
                          been used again for others. Subscribe from `now` or `oldest`",
                         event.stream
