@@ -111,7 +111,7 @@ fn lacking_after(data: &[u8]) -> Option<String> {
     forwarder.message(link("s"), &query, out);
     forwarder.message(link("x"), &message, out);
     responder.message(link("x"), &message, out);
-    responder.pump(|| Sight { log: LOG, round_trip: Duration::ZERO, handed: Vec::new() }, out);
+    responder.pump(|| Sight { log: LOG, round_trip: Duration::ZERO }, out);
     tally.message(link("s"), &message, out);
     out.now = Time(2_000_000);
     forwarder.pump(out);

@@ -208,7 +208,12 @@ pub async fn acknowledge(
     if request.sync {
         consumers.sync().await.map_err(Status::unavailable)?;
     }
-    Ok(write_consumer(consumer))
+    let (age, sent) = consumers.ever_sent(&consumer.name);
+    Ok(proto::Consumer {
+        sent: sent.collect(),
+        receiver_age_us: age.as_micros() as u64,
+        ..write_consumer(consumer)
+    })
 }
 
 pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyRequest) -> Result<(), Status> {
@@ -323,7 +328,7 @@ fn write_consumer(
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
     let (Rank { started_us, instance }, age_us) = (holder, holder_age.map(|age| age.as_micros() as u64));
     let holder = Some(proto::Holder { name: name.clone(), started_us, returning: true, instance, age_us });
-    proto::Consumer { name, owner, connected, acknowledged, begun, holder }
+    proto::Consumer { name, owner, connected, acknowledged, begun, holder, ..Default::default() }
 }
 
 fn status(refusal: Refusal) -> Status {

@@ -32,6 +32,7 @@ pub fn with_positions(
             id: it.id,
             run: Run { seqs: it.first..it.next, history: it.history },
             next: position.next,
+            repeats_below: it.repeats_below,
             left_out: it.left_out.iter().map(|seqs| seqs.first..seqs.next).collect(),
         };
         let readings =
@@ -56,7 +57,7 @@ pub fn sent_event(delivery: &Delivery, history: History) -> Option<SentEvent> {
             Some(SentEvent {
                 seqs: batch.seq()..batch.seq() + 1,
                 history,
-                fresh_until: (!stale).then(|| valid_for.map_or(Time::NEVER, aged)),
+                fresh_until: if stale { Time(0) } else { valid_for.map_or(Time::NEVER, aged) },
                 alike_until: if batch.info().to == Addressees::default() {
                     aged(LEAST_RETENTION)
                 } else {
@@ -68,7 +69,7 @@ pub fn sent_event(delivery: &Delivery, history: History) -> Option<SentEvent> {
         Delivery::Gap { seqs, cause: GapCause::Passed, .. } => Some(SentEvent {
             seqs: seqs.clone(),
             history,
-            fresh_until: Some(Time::NEVER),
+            fresh_until: Time::NEVER,
             alike_until: Time::NEVER,
         }),
         _ => None,

@@ -20,6 +20,9 @@ pub struct Reading {
     pub next: Seq,
     /// In order: those of them that the application did not act on.
     pub left_out: Vec<Range<Seq>>,
+    /// An earlier run of the consumer may have acted on those below this number, so nothing is said of them.
+    #[serde(default)]
+    pub repeats_below: Seq,
 }
 
 /// Acknowledged batches that all fared alike.
@@ -50,8 +53,13 @@ impl From<Stored> for Taken {
         match stored {
             Stored::Readings(readings) => Self(readings),
             Stored::Receipt(Receipt { runs, next }) => {
-                let read =
-                    |run: Run| Reading { id: 0, next: next.min(run.seqs.end), run, left_out: Vec::new() };
+                let read = |run: Run| Reading {
+                    id: 0,
+                    next: next.min(run.seqs.end),
+                    run,
+                    left_out: Vec::new(),
+                    repeats_below: 0,
+                };
                 Self(runs.into_iter().map(read).collect())
             }
         }
@@ -60,7 +68,7 @@ impl From<Stored> for Taken {
 
 impl Taken {
     /// Takes a statement, which may be a repeat or have been overtaken. Returns whether it is news.
-    pub fn add(&mut self, Reading { id, run, next, mut left_out }: Reading) -> bool {
+    pub fn add(&mut self, Reading { id, run, next, mut left_out, repeats_below }: Reading) -> bool {
         let (first, next) = (run.seqs.start, next.min(run.seqs.end));
         let known =
             self.0.iter().rposition(|it| it.id == id && (it.run.seqs.start..=it.next).contains(&first));
@@ -68,10 +76,11 @@ impl Taken {
             return false;
         }
         let at = known.unwrap_or_else(|| {
-            self.0.push(Reading { id, run: run.clone(), next: first, left_out: Vec::new() });
+            self.0.push(Reading { id, run: run.clone(), next: first, left_out: Vec::new(), repeats_below });
             self.0.len() - 1
         });
         let kept = &mut self.0[at];
+        kept.repeats_below = repeats_below;
         left_out.sort_unstable_by_key(|seqs| seqs.start);
         let new = left_out.into_iter().map(|seqs| seqs.start.max(kept.next)..seqs.end.min(next));
         for seqs in new.filter(|seqs| !seqs.is_empty()) {
@@ -103,6 +112,11 @@ impl Taken {
         });
     }
 
+    /// The batches that the application got and acknowledged, oldest first.
+    pub fn acknowledged(&self) -> impl DoubleEndedIterator<Item = Range<Seq>> {
+        self.0.iter().map(|reading| reading.run.seqs.start..reading.next)
+    }
+
     /// What became of its batches, oldest first.
     pub fn spans(&self) -> impl DoubleEndedIterator<Item = Span<'_>> {
         self.0.iter().flat_map(Reading::spans).filter(|span| !span.seqs.is_empty())
@@ -111,11 +125,14 @@ impl Taken {
 
 impl Reading {
     fn spans(&self) -> impl DoubleEndedIterator<Item = Span<'_>> {
-        let Self { run, next, left_out, .. } = self;
+        let Self { run, next, left_out, repeats_below, .. } = self;
         (0..=left_out.len()).flat_map(move |at| {
             let start = left_out[..at].last().map_or(run.seqs.start, |before| before.end);
             let out = left_out.get(at).cloned().unwrap_or(*next..*next);
-            [Span { seqs: start..out.start, is_taken: true, run }, Span { seqs: out, is_taken: false, run }]
+            [
+                Span { seqs: start..out.start, is_taken: true, run },
+                Span { seqs: out.start.max(*repeats_below)..out.end, is_taken: false, run },
+            ]
         })
     }
 }
@@ -134,7 +151,7 @@ mod tests {
 
     fn reading(id: u64, seqs: Range<Seq>, next: Seq, left_out: &[Seq]) -> Reading {
         let left_out = left_out.iter().map(|&seq| seq..seq + 1).collect();
-        Reading { id, run: Run { history: seqs.end, seqs }, next, left_out }
+        Reading { id, run: Run { history: seqs.end, seqs }, next, left_out, repeats_below: 0 }
     }
 
     /// The numbers that its receipts show as taken, and as left out.

@@ -12,6 +12,7 @@ use std::{
 use rangemap::RangeSet;
 use tokio::time::Instant;
 
+use super::repeats::Repeats;
 use crate::{Event, Kind, Position, proto};
 
 /// A receiver has saved what it was told at two times so far apart, unless it crashed just after both.
@@ -21,9 +22,11 @@ const REPEATED_FOR: Duration = Duration::from_secs(2);
 const MAX_READINGS: usize = 64;
 const MAX_LEFT_OUT: usize = 512;
 
-/// One consumer's, by stream.
-#[derive(Default)]
-pub(super) struct Ledger(Mutex<BTreeMap<String, Arc<Mutex<Page>>>>);
+/// One run's.
+pub(super) struct Ledger {
+    pages: Mutex<BTreeMap<String, Arc<Mutex<Page>>>>,
+    repeats: Mutex<Repeats>,
+}
 
 /// A receiver's place in the subscriber's list, and its own id, since one address may lead to several.
 pub(super) type Origin<'a> = (usize, &'a str);
@@ -38,6 +41,8 @@ struct Page {
     left_out: RangeSet<u64>,
     /// A receiver may have heard what became of the batches below this number.
     stated: u64,
+    /// The first batch that no earlier run can have had, once there is one.
+    first_new: Option<u64>,
 }
 
 struct Reading {
@@ -51,6 +56,10 @@ struct Reading {
 }
 
 impl Ledger {
+    pub fn new(receivers: usize) -> Self {
+        Self { pages: Mutex::default(), repeats: Repeats::new(receivers).into() }
+    }
+
     /// Notes an event that the application is about to get, with the history after it.
     pub fn give(&self, event: &mut Event, origin: Origin, history: u64) {
         let (seqs, batch) = match &mut event.kind {
@@ -58,10 +67,14 @@ impl Ledger {
             Kind::Passed(seqs) => (seqs.clone(), None),
             _ => return,
         };
-        let new = || lock(&self.0).entry(event.stream.clone()).or_default().clone();
+        let new = || lock(&self.pages).entry(event.stream.clone()).or_default().clone();
         let page = self.page(&event.stream).unwrap_or_else(new);
         lock(&page).give(seqs, origin, history);
         if let Some(batch) = batch {
+            let is_new = |age| lock(&self.repeats).is_new(&event.stream, batch.seq, age);
+            if lock(&page).first_new.is_none() && batch.age.is_some_and(is_new) {
+                lock(&page).first_new = Some(batch.seq);
+            }
             batch.mark = Mark(Some(page));
             batch.set_taken(!batch.stale);
         }
@@ -77,15 +90,16 @@ impl Ledger {
         pages.flat_map(|(page, position)| lock(&page).state(receiver, position)).collect()
     }
 
-    /// Notes that a receiver has taken these acknowledgements.
-    pub fn told(&self, receiver: usize, positions: &[Position]) {
+    /// Notes that a receiver has taken these acknowledgements, and what it answered.
+    pub fn told(&self, receiver: usize, positions: &[Position], kept: &proto::Consumer) {
+        lock(&self.repeats).hear(receiver, kept);
         for position in positions {
             self.page(&position.stream).inspect(|page| lock(page).told(receiver, position.next));
         }
     }
 
     fn page(&self, stream: &str) -> Option<Arc<Mutex<Page>>> {
-        lock(&self.0).get(stream).cloned()
+        lock(&self.pages).get(stream).cloned()
     }
 }
 
@@ -132,6 +146,7 @@ impl Page {
                 first: start,
                 next: reading.seqs.end,
                 history: reading.history,
+                repeats_below: self.first_new.unwrap_or(u64::MAX),
                 left_out: self.left_out.overlapping(start..end).map(numbers).collect(),
             })
         };

@@ -7,6 +7,7 @@ mod detour;
 mod intake;
 mod ledger;
 mod reading;
+mod repeats;
 mod run;
 mod standings;
 

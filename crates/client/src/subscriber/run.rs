@@ -67,7 +67,7 @@ impl Run {
             born: clock::now(),
             receivers: receivers.iter().map(|receiver| (receiver.clone(), OnceCell::new())).collect(),
             state: Mutex::new(State { rank, has_held: false, replaced: None, contacts }),
-            ledger: Ledger::default(),
+            ledger: Ledger::new(receivers.len()),
         }
     }
 
@@ -131,7 +131,7 @@ impl Run {
             };
             let refusal = match client.0.acknowledge(request).await {
                 Ok(kept) => {
-                    self.ledger.told(receiver, &positions);
+                    self.ledger.told(receiver, &positions, kept.get_ref());
                     self.state().contacts[receiver] = Contact::Accepted(kept.into_inner());
                     return Ok(());
                 }

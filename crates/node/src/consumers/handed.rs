@@ -33,8 +33,8 @@ pub struct SentEvent {
     pub seqs: Range<Seq>,
     /// The history after it.
     pub history: History,
-    /// When it turns stale, unless it was sent stale.
-    pub fresh_until: Option<Time>,
+    /// When it turns stale.
+    pub fresh_until: Time,
     /// Until when every other receiver would give the same batch in its place.
     pub alike_until: Time,
 }
@@ -116,14 +116,19 @@ impl Handed {
                 self.events.push_front((event, had_by));
                 break;
             }
-            // If it turned stale on its way, only the client knows how the application found it.
-            if is_had && event.fresh_until.is_none_or(|until| had_by.unwrap_or(now) < until) {
-                let SentEvent { seqs, history, fresh_until, .. } = event;
+            // Only the client knows what the application did with a batch that may have been stale.
+            if is_had && had_by.unwrap_or(now) < event.fresh_until {
+                let SentEvent { seqs, history, .. } = event;
                 let (id, next) =
                     (if self.reading.1 == seqs.start { self.reading.0 } else { new_id() }, seqs.end);
-                let left_out = Vec::from_iter(fresh_until.is_none().then(|| seqs.clone()));
                 self.reading = (id, next);
-                readings.push(Reading { id, run: Run { seqs, history }, next, left_out });
+                readings.push(Reading {
+                    id,
+                    run: Run { seqs, history },
+                    next,
+                    left_out: Vec::new(),
+                    repeats_below: 0,
+                });
             }
         }
         readings
@@ -146,14 +151,14 @@ mod tests {
     }
 
     /// Call 1 has been sent the addressed batches 2 to 5 at time 0.
-    fn handed(fresh_until: Option<Time>) -> Handed {
+    fn handed(fresh_until: Time) -> Handed {
         let mut handed = Handed::default();
         handed.rewind(1, 2, at(0));
         send(&mut handed, 1, 2..6, fresh_until);
         handed
     }
 
-    fn send(handed: &mut Handed, call: u64, seqs: Range<Seq>, fresh_until: Option<Time>) {
+    fn send(handed: &mut Handed, call: u64, seqs: Range<Seq>, fresh_until: Time) {
         let event = |seq| SentEvent { seqs: seq..seq + 1, history: seq, fresh_until, alike_until: Time(0) };
         handed.add(call, Sent { next: seqs.end, events: seqs.map(event).collect(), last_piece: None });
     }
@@ -162,41 +167,41 @@ mod tests {
     fn taken(handed: &mut Handed, next: Seq, millis: u64) -> Vec<Seq> {
         handed.acknowledge(next);
         let readings = handed.settle(at(millis), || 7).into_iter();
-        readings.filter(|it| it.left_out.is_empty()).flat_map(|it| it.run.seqs).collect()
+        readings.flat_map(|it| it.run.seqs).collect()
     }
 
     #[test]
     fn only_what_was_both_handed_over_and_acknowledged_is_taken() {
-        let handed = &mut handed(Some(Time::NEVER));
-        send(handed, 1, 8..12, Some(Time::NEVER));
+        let handed = &mut handed(Time::NEVER);
+        send(handed, 1, 8..12, Time::NEVER);
         assert_eq!(taken(handed, 10, 5), [2, 3, 4, 5, 8, 9]);
     }
 
     #[test]
     fn what_a_killed_consumer_left_unread_until_it_expired_is_not_taken() {
-        let handed = &mut handed(Some(Time::NEVER));
+        let handed = &mut handed(Time::NEVER);
         assert_eq!(taken(handed, 4, 5), [2, 3]);
         handed.rewind(2, 4, at(60_000));
-        send(handed, 2, 7..9, Some(Time::NEVER));
+        send(handed, 2, 7..9, Time::NEVER);
         assert_eq!(taken(handed, 9, 60_005), [7, 8]);
     }
 
     #[test]
     fn a_position_that_was_reached_elsewhere_shows_nothing_here() {
         // The receiver wakes from a freeze to old requests and a new position, and only then to the call's end.
-        let handed = &mut handed(Some(Time::NEVER));
+        let handed = &mut handed(Time::NEVER);
         handed.hear(1, Some(3), at(5000));
         handed.hear(1, Some(3), at(5001));
         assert_eq!(taken(handed, 6, 5002), [2]);
         handed.close(1);
         handed.rewind(2, 6, at(6000));
-        send(handed, 2, 6..7, Some(Time::NEVER));
+        send(handed, 2, 6..7, Time::NEVER);
         assert_eq!(taken(handed, 7, 6005), [6]);
     }
 
     #[test]
     fn an_acknowledgement_after_a_silence_counts_once_the_call_proves_alive() {
-        let handed = &mut handed(Some(Time::NEVER));
+        let handed = &mut handed(Time::NEVER);
         assert_eq!(taken(handed, 4, 5000), [0; 0]);
         [5100, 5700].into_iter().for_each(|millis| handed.hear(1, None, at(millis)));
         assert_eq!(taken(handed, 4, 5700), [2, 3]);
@@ -204,8 +209,8 @@ mod tests {
 
     #[test]
     fn a_batch_is_taken_only_if_it_was_surely_fresh() {
-        assert_eq!(taken(&mut handed(None), 6, 5), [0; 0]);
-        let handed = &mut handed(Some(at(1000)));
+        assert_eq!(taken(&mut handed(Time(0)), 6, 5), [0; 0]);
+        let handed = &mut handed(at(1000));
         handed.hear(1, Some(3), at(500));
         handed.hear(1, Some(6), at(1200));
         assert_eq!(taken(handed, 6, 1300), [2]);

@@ -94,6 +94,15 @@ impl Consumers {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
     }
 
+    /// How long the node has run, and the first number of each stream that it has sent to no holder of this name.
+    pub fn ever_sent(
+        &self,
+        name: &str,
+    ) -> (std::time::Duration, impl Iterator<Item = (String, Seq)> + use<>) {
+        let age = self.0.consumers.started.get().map(|&started| crate::now().since(started));
+        (age.unwrap_or_default(), self.0.consumers.read(|table| table.ever_sent(name)).into_iter())
+    }
+
     /// Keeps a reply that a lane holds, for the next start. It waits a little for the write, and not for the disk.
     pub async fn keep_reply(&self, stream: StreamId, reply: Reply) {
         let Some(answers) = self.0.consumers.answers.get() else { return };

@@ -10,6 +10,7 @@ use std::{
 };
 
 use rankcast_topology::Role;
+use rankcast_wire::Time;
 use tokio::sync::watch;
 
 use super::{answers::Answers, file, table::Table};
@@ -35,6 +36,7 @@ pub(crate) struct Store {
     saves: watch::Sender<Saves>,
     /// From the node's start on.
     pub(super) answers: OnceLock<Answers>,
+    pub(super) started: OnceLock<Time>,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Store {
 
 /// Reads the file. One that cannot be used is set aside, and the node goes on without it.
 pub(crate) fn load(shared: &Shared) {
+    shared.consumers.started.get_or_init(crate::now);
     let mesh = lock(&shared.view).mesh.clone();
     let streams = mesh.streams.keys().copied().filter(|&it| mesh.receiver_key(it, shared.node).is_some());
     shared

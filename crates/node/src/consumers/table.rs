@@ -175,6 +175,8 @@ struct Entry {
     presence: Weak<()>,
     /// The streams that it has acknowledged in.
     moved: BTreeSet<String>,
+    /// The first number that no holder has been sent since the node started, by stream.
+    ever_sent: BTreeMap<String, Seq>,
     calls: BTreeMap<u64, Call>,
 }
 
@@ -260,12 +262,23 @@ impl Table {
     }
 
     pub fn sent(&mut self, name: &str, call: u64, stream: &str, next: Option<Seq>) {
-        let entry = self.entries.get_mut(&name.to_lowercase());
-        let Some(call) = entry.and_then(|entry| entry.calls.get_mut(&call)) else { return };
+        let Some(entry) = self.entries.get_mut(&name.to_lowercase()) else { return };
+        if let Some(next) = next {
+            entry
+                .ever_sent
+                .entry(stream.to_lowercase())
+                .and_modify(|sent| *sent = next.max(*sent))
+                .or_insert(next);
+        }
+        let Some(call) = entry.calls.get_mut(&call) else { return };
         match next {
             Some(next) => call.sent.insert(stream.to_lowercase(), next),
             None => call.sent.remove(&stream.to_lowercase()),
         };
+    }
+
+    pub fn ever_sent(&self, name: &str) -> BTreeMap<String, Seq> {
+        self.entries.get(name).map(|entry| entry.ever_sent.clone()).unwrap_or_default()
     }
 
     /// What the consumer has been handed of a stream, if this call still holds it.

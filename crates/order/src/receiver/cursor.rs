@@ -63,8 +63,9 @@ pub(super) struct Cursor {
     pub expired: u64,
     /// The batches that it was given a gap for.
     pub skipped: RangeSet<Seq>,
-    /// Where it began, or 0 if that was at a position, which stands for having had what came before.
-    pub joined: Seq,
+    /// Where it began, and whether that was at a position which its client gave.
+    pub began: Seq,
+    pub is_resumed: bool,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -113,7 +114,8 @@ impl Cursor {
             age: None,
             expired: 0,
             skipped: RangeSet::new(),
-            joined: position,
+            began: position,
+            is_resumed: false,
             credit,
             fetched_to: position,
             state: None,
@@ -139,7 +141,7 @@ impl Cursor {
 
     /// Begins at a position that its client gave.
     pub fn resume(&mut self, out: &mut Outbox) {
-        self.joined = 0;
+        self.is_resumed = true;
         self.unvouched = self.history == 0 && self.position > 1;
         self.begin(out);
     }

@@ -10,13 +10,15 @@ use super::Receiver;
 use crate::fetch::{ASK_LIFE, Owner};
 
 impl Receiver {
-    /// Each subscription, the numbers from where it joined to the first that it has not been handed,
-    /// and the batches that it was given a gap for.
-    pub fn handed(&self) -> impl Iterator<Item = (Ticket, Range<Seq>, &RangeSet<Seq>)> {
+    /// Each subscription, the numbers that it has been handed, whether it resumed, and the numbers that came as gaps.
+    pub fn handed(&self) -> impl Iterator<Item = (Ticket, Range<Seq>, bool, &RangeSet<Seq>)> {
         static NONE: RangeSet<Seq> = RangeSet::new();
-        let begun =
-            self.subscriptions.cursors().iter().map(|it| (it.ticket, it.joined..it.position, &it.skipped));
-        begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0..0, &NONE)))
+        let begun = self
+            .subscriptions
+            .cursors()
+            .iter()
+            .map(|it| (it.ticket, it.began..it.position, it.is_resumed, &it.skipped));
+        begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0..0, false, &NONE)))
     }
 
     /// The keys with which it can read sealed batches.

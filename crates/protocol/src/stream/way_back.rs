@@ -129,11 +129,7 @@ impl Host for Receiver {
         new.filter(|_| desk.is_watched()).for_each(|seqs| marks.push(seqs, out.now, out.wall));
         let order = &mut self.order;
         responder.follow(order.handed());
-        let sight = || Sight {
-            log: order.extent(),
-            round_trip: order.round_trip(),
-            handed: order.handed().collect(),
-        };
+        let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
         let missing = responder.pump(sight, out);
         if !missing.is_empty() {
             order.fetch(missing, out);

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::StreamExt;
 use rankcast_client::{Client, Confirmer, Endpoint, Error, Outcome, Publisher, Reply, Unconfirmed, Wait};
 use rankcast_topology::Directory;
 use serde_json::json;
@@ -15,6 +16,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// Three quarters of the calls that a connection allows.
+const AT_A_TIME: usize = 48;
 /// How soon the next source is asked, after one that cannot say.
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -117,9 +120,12 @@ impl Earlier {
 
     /// Goes back from the latest, as the oldest are forgotten first.
     async fn ask(&mut self, source: &Endpoint, stream: &str, id: &str) -> Result<()> {
-        let mut client = Client::connect(source).await?;
-        while self.forgotten > 0 {
-            match client.outcome(stream, id, self.forgotten).await? {
+        let client = &Client::connect(source).await?;
+        let ask = |request| async move { client.clone().outcome(stream, id, request).await };
+        let mut outcomes =
+            futures_util::stream::iter((1..=self.forgotten).rev()).map(ask).buffered(AT_A_TIME);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome? {
                 Outcome::Committed(Some(seq)) => self.seqs.push_front(seq),
                 Outcome::Committed(None) => break,
                 Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => return Err(anyhow!(reason)),

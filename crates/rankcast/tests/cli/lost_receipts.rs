@@ -4,7 +4,7 @@ use rankcast_client::{Confirmer, Wait};
 
 use crate::{
     grid::{Grid, PATIENCE, copy, eventually},
-    taken::{breakers, confirmer, has, next_batch, took},
+    taken::{breakers, confirmer, has, next_batch, settled, took},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,7 +50,7 @@ async fn a_wait_that_names_a_consumer_gets_its_reply_though_another_was_first() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_batch_is_accounted_for_though_hundreds_of_gaps_in_the_consumers_taking_follow_it() {
-    let grid = Grid::running();
+    let grid = settled();
     grid.publish(&["x"; 400].join(" "));
     let mut consumer = breakers(&grid, ["receiver-1"]);
     for seq in 1..=400 {

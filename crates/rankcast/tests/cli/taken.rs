@@ -17,6 +17,13 @@ use crate::{
 /// Long enough for a false receipt to come.
 const BRIEFLY: Duration = Duration::from_secs(2);
 
+/// A deployment whose receivers are clearly older than its batches, so that they know all that they have sent of those.
+pub fn settled() -> Grid {
+    let grid = Grid::running();
+    std::thread::sleep(2 * BRIEFLY);
+    grid
+}
+
 pub fn confirmer(grid: &Grid) -> Confirmer {
     Confirmer::new("", grid.endpoints(["source-1", "standby-1"]))
 }
@@ -72,7 +79,7 @@ async fn a_command_that_lay_unread_when_its_consumer_moved_to_a_fallback_is_not_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_batch_is_left_out_if_it_is_stale_or_too_old_unless_the_application_says_otherwise() {
-    let grid = Grid::running();
+    let grid = settled();
     let mut publisher = Publisher::temporary(grid.endpoints(["source-1"])).open().await.unwrap();
     let short = Some(Duration::from_millis(1));
     for valid_for in [short, short, None, None, None] {
@@ -95,7 +102,7 @@ async fn a_batch_is_left_out_if_it_is_stale_or_too_old_unless_the_application_sa
 
 #[test]
 fn publish_says_that_a_command_over_the_consumers_max_age_was_not_acted_on() {
-    let grid = Grid::running();
+    let grid = settled();
     let _strict = grid.spawn("subscribe receiver-1 --consumer breakers --max-age 1us --exec true");
     let _lenient = grid.spawn("subscribe receiver-2 --consumer breakers --max-age 1us --stale --exec true");
     let run = grid.run("publish source-1 --timeout 50s --taken-by breakers", b"x");
@@ -137,7 +144,7 @@ async fn a_plain_grpc_clients_acknowledgement_counts_where_the_receiver_is_sure(
     acknowledge(1, 3).await.unwrap();
     let confirmer = confirmer(&grid);
     assert_eq!(confirmer.wait(2, &took()).await, Ok(()));
-    assert_eq!(confirmer.wait(1, &took()).await, left_out(1));
+    assert_eq!(confirmer.wait(1, &took().timeout(BRIEFLY)).await, lacking(1));
     // A later run has got past the third batch at another receiver.
     acknowledge(2, 4).await.unwrap();
     assert_eq!(confirmer.wait(3, &took().timeout(BRIEFLY)).await, lacking(3));
@@ -222,4 +229,23 @@ async fn a_subscriber_that_joins_past_an_unread_batch_does_not_confirm_it() {
     drop(slow);
     assert_eq!(confirmer(&grid).wait(1, &has()).await, Ok(()));
     assert_eq!(confirmer(&grid).wait(2, &has().timeout(BRIEFLY)).await, lacking(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_an_earlier_run_may_have_acted_on_is_never_said_to_be_left_out() {
+    let mut grid = settled();
+    for (seq, restarts) in [(1, false), (2, true)] {
+        grid.publish("x");
+        next_batch(&mut breakers(&grid, ["receiver-1"])).await;
+        if restarts {
+            grid.kill("receiver-1");
+            grid.start("receiver-1");
+        }
+        let mut successor = breakers(&grid, ["receiver-1"]);
+        next_batch(&mut successor).await.set_taken(false);
+        successor.ack().unwrap();
+        while successor.flush().await.is_err() {}
+        assert_eq!(confirmer(&grid).wait(seq, &has()).await, Ok(()));
+        assert_eq!(confirmer(&grid).wait(seq, &took().timeout(BRIEFLY)).await, lacking(seq));
+    }
 }

@@ -18,7 +18,7 @@ use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     grid::{Grid, PATIENCE, eventually},
-    taken::confirmer,
+    taken::{confirmer, settled},
 };
 
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
@@ -150,7 +150,7 @@ async fn harm(grid: &mut Grid, dice: &mut Dice) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_receipt_is_true_and_every_true_one_comes_once_faults_end() {
     let mut dice = Dice(std::env::var("RANKCAST_SEED").map_or(1, |seed| seed.parse().unwrap()));
-    let (mut grid, record, mut consumers) = (Grid::running(), Arc::<Record>::default(), JoinSet::new());
+    let (mut grid, record, mut consumers) = (settled(), Arc::<Record>::default(), JoinSet::new());
     let receivers = grid.endpoints(RECEIVERS);
     consumers.spawn(consume(STEADY, receivers[..1].to_vec(), record.clone(), dice.another()));
     consumers.spawn(consume(ROAMING, receivers.to_vec(), record.clone(), dice.another()));

@@ -19,7 +19,7 @@ use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Extent, Identity, Outbox, Seq, Time,
     api::{self, Request},
-    earliest,
+    decode, earliest, encode,
     receipt::{Receipt, Run},
     taken::Taken,
 };
@@ -47,13 +47,11 @@ const FETCH: usize = 256;
 const RECORD_PAUSE: Duration = Duration::from_millis(200);
 
 /// What the receiver knows of its stream.
-pub struct Sight<'a> {
+pub struct Sight {
     /// The log.
     pub log: Extent,
     /// To the log and back.
     pub round_trip: Duration,
-    /// Its subscriptions.
-    pub handed: Vec<Handed<'a>>,
 }
 
 /// Answers queries.
@@ -66,8 +64,6 @@ pub struct Responder {
     /// When it last gave a record of those, and whether more have come since.
     recorded: (Time, bool),
     readers: Readers,
-    /// The first number that the foremost subscriber has not had, if there is one.
-    needed: Option<Seq>,
     /// What each consumer has acknowledged.
     taken: BTreeMap<String, Taken>,
     replies: Replies,
@@ -88,7 +84,6 @@ impl Responder {
         Self {
             me: me.clone(),
             readers: Readers::default(),
-            needed: None,
             recorded: Default::default(),
             stream,
             queries,
@@ -115,13 +110,13 @@ impl Responder {
 
     /// Takes the subscriptions as they stand. No receipt goes beyond the foremost.
     pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>) {
-        let needed = handed.map(|it| self.readers.reached(&it)).max();
-        self.readers.count(needed.unwrap_or_else(|| self.received.end()));
-        self.is_stirred |= std::mem::replace(&mut self.needed, needed) != needed;
+        let has_changed = self.readers.follow(handed, self.received.end());
+        self.is_stirred |= has_changed;
+        self.recorded.1 |= has_changed;
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
-    pub fn pump<'a>(&mut self, sight: impl FnOnce() -> Sight<'a>, out: &mut Outbox) -> BTreeSet<Seq> {
+    pub fn pump(&mut self, sight: impl FnOnce() -> Sight, out: &mut Outbox) -> BTreeSet<Seq> {
         if self.deadline().is_none_or(|due| out.now < due) {
             return BTreeSet::new();
         }
@@ -159,21 +154,20 @@ impl Responder {
 
     /// The first number that must come before any later one counts.
     fn first_gap(&self, sight: &Sight) -> Seq {
-        self.needed.unwrap_or_else(|| self.first_missing(&sight.log))
+        self.readers.needed().unwrap_or_else(|| self.first_missing(&sight.log))
     }
 
     fn receipts(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> Contents {
         let (next, turn) = (self.first_gap(sight), query.number.1);
-        let had = match self.needed {
-            Some(_) => self.readers.had(&sight.handed),
-            None => RangeSet::from_iter(Some(0..next).filter(|all| !all.is_empty())),
-        };
-        let parts = self.received.runs_below(next).flat_map(|Run { seqs, history }| {
-            had.overlapping(seqs.clone()).rev().map(move |had| {
-                let Range { start, end } = seqs.start.max(had.start)..seqs.end.min(had.end);
-                (start..end, Run { seqs: start..seqs.end, history })
-            })
-        });
+        let had = &self.readers.had(next);
+        let parts = self.received.runs_below(had.last().map_or(0, |last| last.end)).flat_map(
+            |Run { seqs, history }| {
+                had.overlapping(seqs.clone()).rev().map(move |had| {
+                    let Range { start, end } = seqs.start.max(had.start)..seqs.end.min(had.end);
+                    (start..end, Run { seqs: start..seqs.end, history })
+                })
+            },
+        );
         let own = choose(parts, reminders, turn);
         let mut receipts =
             Vec::from_iter(own.map(|(seqs, run)| (None, Receipt { runs: vec![run], next: seqs.end })));
@@ -191,12 +185,15 @@ impl Responder {
 
     fn missing(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> BTreeSet<Seq> {
         let missing = |Reminder { seqs, .. }: &&Reminder| {
-            let start =
-                if self.needed.is_some() { seqs.start } else { seqs.start.min(self.first_gap(sight)) };
+            let start = if self.readers.needed().is_some() {
+                seqs.start
+            } else {
+                seqs.start.min(self.first_gap(sight))
+            };
             let reach = if query.anchor.saturating_sub(seqs.end) <= TO_ANCHOR { query.anchor } else { 0 };
             let end = seqs.end.max(reach).min(sight.log.next);
             // A subscription fetches what lies ahead of it by itself.
-            let end = self.needed.map_or(end, |needed| end.min(needed));
+            let end = self.readers.needed().map_or(end, |needed| end.min(needed));
             let from = |seq| Some(self.received.first_missing(seq, &sight.log));
             std::iter::successors(from(start), move |seq| from(seq.saturating_add(1)))
                 .take_while(move |&seq| seq < end)
@@ -241,13 +238,24 @@ impl Part for Responder {
 
     fn request(&mut self, request: Request, out: &mut Outbox) -> Option<Request> {
         match request {
-            Request::Taken { consumer, taken: Some(taken) } => _ = self.taken.insert(consumer, taken),
+            Request::Taken { consumer, taken: Some(taken) } => {
+                taken.acknowledged().rev().take(MOST_RUNS).for_each(|seqs| self.readers.note_read(seqs));
+                self.taken.insert(consumer, taken);
+            }
             Request::Taken { consumer, taken: None } => _ = self.taken.remove(&consumer),
-            Request::Received(record) => self.received = Received::restore(&record),
+            Request::Received(record) => {
+                let (received, readers) = decode(&record)?;
+                self.received = received;
+                self.readers.restore(readers);
+            }
+            Request::Unsubscribe { ticket } => {
+                self.readers.set(ticket, None);
+                return Some(request);
+            }
             Request::Read { ticket, next } => self.readers.set(ticket, next),
             Request::Reply { ticket, reply } => {
+                self.readers.note_read(reply.seq..reply.seq.saturating_add(1));
                 out.reply(api::Reply { ticket, answer: self.replies.insert(reply) });
-                return None;
             }
             other => return Some(other),
         };
@@ -259,7 +267,7 @@ impl Part for Responder {
     fn take_record(&mut self, now: Time) -> Option<Bytes> {
         (self.recorded.1 && now >= self.recorded.0 + RECORD_PAUSE).then(|| {
             self.recorded = (now, false);
-            self.received.record()
+            encode(&(&self.received, self.readers.record()))
         })
     }
 

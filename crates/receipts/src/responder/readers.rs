@@ -1,58 +1,170 @@
 //! What the applications behind a receiver's subscriptions have had. Thousands of batches may lie in their buffers.
+//!
+//! A batch that has been read stays so, whoever leaves. One that was skipped stays so until it is read, whoever comes.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use rangemap::RangeSet;
 use rankcast_wire::{Seq, api::Ticket};
 
-/// A subscription, the numbers that it has been handed, and those of them that came as gaps. The numbers start at 0 if it
-/// resumed at a position.
-pub type Handed<'a> = (Ticket, Range<Seq>, &'a RangeSet<Seq>);
+/// How many runs of numbers each set tells apart.
+const MAX_RUNS: usize = 1024;
 
-/// A subscription that is not listed has each batch as it is handed over.
+/// A subscription, the numbers that it has been handed, whether it resumed at a position, and the numbers that came as gaps.
+pub type Handed<'a> = (Ticket, Range<Seq>, bool, &'a RangeSet<Seq>);
+/// What has been read, and what has come only as a gap.
+pub(super) type Record = [Vec<Range<Seq>>; 2];
+
 #[derive(Default)]
 pub(super) struct Readers {
     by_ticket: BTreeMap<Ticket, Reader>,
-    /// The batches below this number have been read, or came while there was no subscriber.
+    /// The first number that the foremost subscriber has not had, if there is one.
+    needed: Option<Seq>,
+    /// The batches below this number have been passed by a subscriber, or came while there was none.
     counted: Seq,
+    /// What an application has read, or says by its position that it has.
+    read: RangeSet<Seq>,
+    /// What none has read, and one was given a gap for.
+    gapped: RangeSet<Seq>,
+    /// What none has read, and one has joined past. It counts again once there is no subscriber.
+    joined_past: RangeSet<Seq>,
 }
 
+#[derive(Default)]
 struct Reader {
-    /// The first number that its application has not had.
-    next: Seq,
-    /// What was counted when it subscribed. It takes no receipt for those away, and gives none for others before its start.
-    found: Seq,
+    /// The first number that its application has not had. Without it, that has each batch as it is handed over.
+    next: Option<Seq>,
+    /// How far its progress has been entered, or 0 before it has begun.
+    entered: Seq,
 }
 
 impl Readers {
     /// Takes a [`Read`](rankcast_wire::api::Request::Read).
     pub fn set(&mut self, ticket: Ticket, next: Option<Seq>) {
         match next {
-            Some(next) => {
-                self.by_ticket.entry(ticket).or_insert(Reader { next, found: self.counted }).next = next
-            }
+            Some(_) => self.by_ticket.entry(ticket).or_default().next = next,
             None => _ = self.by_ticket.remove(&ticket),
         }
     }
 
-    pub fn count(&mut self, next: Seq) {
-        self.counted = self.counted.max(next);
-    }
-
-    pub fn reached(&self, (ticket, handed, _): &Handed) -> Seq {
-        self.by_ticket.get(ticket).map_or(handed.end, |reader| reader.next.min(handed.end))
-    }
-
-    /// The numbers that any of them is past, other than by a gap or by joining late.
-    pub fn had(&self, handed: &[Handed]) -> RangeSet<Seq> {
-        let mut had = RangeSet::new();
-        for subscription @ (ticket, seqs, skipped) in handed {
-            let found = self.by_ticket.get(ticket).map_or(seqs.start, |reader| reader.found.min(seqs.start));
-            for part in [0..found, seqs.start..self.reached(subscription)].iter().filter(|it| !it.is_empty())
-            {
-                had.extend(skipped.gaps(part));
+    /// Takes the subscriptions as they stand, and the end of what has been received. Returns whether anything has changed.
+    pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>, received: Seq) -> bool {
+        let (mut needed, mut has_moved) = (None, false);
+        for (ticket, seqs, is_resumed, skipped) in handed {
+            let reader = self.by_ticket.entry(ticket).or_default();
+            let reached = reader.next.map_or(seqs.end, |next| next.min(seqs.end));
+            needed = needed.max(Some(reached));
+            if reached <= reader.entered || reached < seqs.start {
+                continue;
             }
+            let entered = std::mem::replace(&mut reader.entered, reached);
+            if entered == 0 && is_resumed {
+                let end = self.read.last().map_or(0, |last| last.end);
+                self.read.extend(some(end..seqs.start));
+            } else if entered == 0 {
+                skip(&mut self.joined_past, &self.read, self.counted..seqs.start);
+            }
+            if let Some(new) = some(entered.max(seqs.start)..reached) {
+                skipped.gaps(&new).for_each(|seqs| self.note_read(seqs));
+                skipped.overlapping(&new).for_each(|gap| skip(&mut self.gapped, &self.read, gap.clone()));
+            }
+            has_moved = true;
         }
+        if needed.is_none() {
+            self.joined_past.clear();
+        }
+        self.counted = self.counted.max(needed.unwrap_or(received));
+        std::mem::replace(&mut self.needed, needed) != needed || has_moved
+    }
+
+    /// An acknowledgement or a reply shows this too, and may be all that is heard of a program that ends at once.
+    pub fn note_read(&mut self, seqs: Range<Seq>) {
+        let Some(seqs) = some(seqs) else { return };
+        self.gapped.remove(seqs.clone());
+        self.joined_past.remove(seqs.clone());
+        self.read.insert(seqs);
+        if let Some(lowest) = self.read.first().filter(|_| self.read.len() > MAX_RUNS) {
+            self.read.remove(lowest.clone());
+        }
+        [&mut self.gapped, &mut self.joined_past].into_iter().for_each(bound);
+    }
+
+    pub fn needed(&self) -> Option<Seq> {
+        self.needed
+    }
+
+    /// The numbers that the receiver may confirm, if it lacks nothing below `next` that a subscriber needs.
+    pub fn had(&self, next: Seq) -> RangeSet<Seq> {
+        let mut had = self.read.clone();
+        had.extend(some(0..next));
+        self.gapped.iter().chain(self.joined_past.iter()).for_each(|seqs| had.remove(seqs.clone()));
         had
+    }
+
+    pub fn record(&self) -> Record {
+        [&self.read, &self.gapped].map(|set| set.iter().cloned().collect())
+    }
+
+    pub fn restore(&mut self, [read, gapped]: Record) {
+        gapped.into_iter().for_each(|gap| skip(&mut self.gapped, &self.read, gap));
+        self.read.extend(read.into_iter().filter_map(some));
+    }
+}
+
+fn some(seqs: Range<Seq>) -> Option<Range<Seq>> {
+    Some(seqs).filter(|seqs| !seqs.is_empty())
+}
+
+/// Adds those of `seqs` that have not been `read`.
+fn skip(skipped: &mut RangeSet<Seq>, read: &RangeSet<Seq>, seqs: Range<Seq>) {
+    some(seqs).iter().for_each(|seqs| skipped.extend(read.gaps(seqs)));
+    bound(skipped);
+}
+
+/// Joins the lowest runs, which can only hold a receipt back.
+fn bound(skipped: &mut RangeSet<Seq>) {
+    let excess = skipped.len().saturating_sub(MAX_RUNS);
+    let ends = skipped.first().zip(skipped.iter().nth(excess)).filter(|_| excess > 0);
+    skipped.extend(ends.map(|(first, last)| first.start..last.end));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn had(readers: &Readers) -> Vec<Seq> {
+        let had = readers.had(readers.needed().unwrap_or(6));
+        (1..6).filter(|seq| had.contains(seq)).collect()
+    }
+
+    #[test]
+    fn a_gap_outlasts_its_subscription_and_a_restart_until_another_reads_those_batches() {
+        let (mut readers, mut gap, none) = (Readers::default(), RangeSet::new(), RangeSet::new());
+        gap.insert(2..4);
+        readers.follow([(1, 1..6, false, &gap)].into_iter(), 6);
+        let record = std::mem::take(&mut readers).record();
+        readers.restore(record);
+        readers.follow([].into_iter(), 6);
+        readers.follow([(2, 6..6, true, &none), (3, 6..6, false, &none)].into_iter(), 6);
+        assert_eq!(had(&readers), [1, 4, 5]);
+        readers.follow([(4, 1..3, false, &none)].into_iter(), 6);
+        assert_eq!(had(&readers), [1, 2, 4, 5]);
+    }
+
+    #[test]
+    fn no_number_of_subscribers_that_join_past_a_batch_confirms_it() {
+        let (mut readers, none) = (Readers::default(), RangeSet::new());
+        let all = [(1, 1..2, false, &none), (2, 4..6, false, &none), (3, 6..6, false, &none)];
+        (1..=3).for_each(|count| _ = readers.follow(all.iter().take(count).cloned(), 6));
+        assert_eq!(had(&readers), [1, 4, 5]);
+    }
+
+    #[test]
+    fn what_has_been_read_stays_confirmed_when_only_a_slower_subscriber_is_left() {
+        let (mut readers, none) = (Readers::default(), RangeSet::new());
+        readers.follow([(1, 1..2, false, &none), (2, 1..4, false, &none)].into_iter(), 6);
+        readers.set(2, None);
+        readers.follow([(1, 1..2, false, &none)].into_iter(), 6);
+        assert_eq!(had(&readers), [1, 2, 3]);
     }
 }

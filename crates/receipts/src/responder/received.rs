@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use rankcast_wire::{Epoch, Extent, Generation, History, Seq, decode, encode, receipt::Run};
+use rankcast_wire::{Epoch, Extent, Generation, History, Seq, receipt::Run};
 use serde::{Deserialize, Serialize};
 
 /// Past this the lowest are forgotten, and fetched again if somebody asks.
@@ -36,18 +36,10 @@ struct Chain {
 }
 
 /// By their first numbers.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Received(BTreeMap<Seq, Chain>);
 
 impl Received {
-    pub fn record(&self) -> bytes::Bytes {
-        encode(&self.0)
-    }
-
-    pub fn restore(record: &[u8]) -> Self {
-        Self(decode(record).unwrap_or_default())
-    }
-
     /// Returns its numbers, if it is new.
     pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) -> Option<Range<Seq>> {
         let seqs = seq..run.end;

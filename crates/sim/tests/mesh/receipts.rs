@@ -287,6 +287,7 @@ fn is_taken_after_a_takeover(millis: u64) -> bool {
                     run: Run { seqs: 1..11, history },
                     next: 11,
                     left_out: Vec::new(),
+                    repeats_below: 0,
                 });
                 lane.handle(Input::Request(Request::Taken { consumer: "c".into(), taken: Some(taken) }), out);
             }
