@@ -118,7 +118,18 @@ pub enum Answer {
         cursor: Cursor,
         /// No further mark will be of a batch below the question's number.
         is_final: bool,
+        /// The [`check_digits`] of each mark's last batch, where they are known. Release 0.5.0 sends none.
+        #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+        digits: Vec<Option<Digits>>,
     },
+}
+
+/// The start of a batch's hash. It tells two batches of one number apart, which a log that went back in time can have.
+pub type Digits = [u8; 2];
+
+/// The digits of the batch with this hash.
+pub fn check_digits(hash: &Hash) -> Digits {
+    [hash.0[0], hash.0[1]]
 }
 
 /// A place among a receiver's marks: its run's random id, and a count.

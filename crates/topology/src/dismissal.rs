@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, Format, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified};
+use crate::{
+    DeploymentId, Format, Operators, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified,
+};
 
 /// Every source of eight streams with all their standbys, in about 20 kB.
 const MAX_DISMISSED: usize = 64;
@@ -35,18 +37,28 @@ pub struct Dismissed {
 }
 
 impl Topology {
-    /// Whether a notice claims that one of this version's operators has since dismissed `key`. Its signature is not checked.
-    pub fn claims_to_dismiss(&self, key: PublicKey, notice: &Signed<Dismissal>) -> bool {
+    /// Whether a notice claims that one of these `operators` has since dismissed `key`. Its signature is not checked.
+    pub fn claims_to_dismiss(
+        &self,
+        key: PublicKey,
+        notice: &Signed<Dismissal>,
+        operators: &Operators,
+    ) -> bool {
         notice.peek().is_ok_and(|it| {
             (it.deployment, it.key) == (self.deployment, key)
                 && it.version > self.version
-                && self.operators.contains(&it.signer)
+                && operators.contains(&it.signer)
         })
     }
 
     /// The version that a source with this topology and `key` must wait for, if the notice proves that claim.
-    pub fn awaited_version(&self, key: PublicKey, notice: Signed<Dismissal>) -> Option<u64> {
-        let applies = self.claims_to_dismiss(key, &notice);
+    pub fn awaited_version(
+        &self,
+        key: PublicKey,
+        notice: Signed<Dismissal>,
+        operators: &Operators,
+    ) -> Option<u64> {
+        let applies = self.claims_to_dismiss(key, &notice, operators);
         notice.verify(|it| applies.then_some(it.signer)).ok().map(|dismissal| dismissal.version)
     }
 

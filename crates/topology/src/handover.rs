@@ -1,6 +1,8 @@
 //! Changes of the operators' keys. Every later version carries them, so that it convinces a node that knows only
 //! earlier operators, whatever became of the versions between.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DeploymentId, PublicKey, SecretKey, Signable, Signed, Topology, Verified};
@@ -36,16 +38,63 @@ pub fn all_operators(topology: &Topology) -> impl Iterator<Item = PublicKey> {
 
 /// Who may have signed `next`, going by `known` and the handovers between the two.
 pub fn operators_before(next: &Topology, known: &Topology) -> Vec<PublicKey> {
-    let (mut version, mut operators) = (known.version, known.operators.clone());
-    let missed = |signed: &&Signed<Handover>| signed.peek().is_ok_and(|it| it.version > known.version);
-    for signed in next.additions.handovers.iter().filter(missed) {
-        let entitled = |it: &Handover| {
-            it.deployment == known.deployment
-                && (version < it.version && it.version < next.version)
-                && operators.contains(&it.signer)
-        };
-        let Ok(handover) = signed.clone().verify(|it| entitled(it).then_some(it.signer)) else { break };
-        (version, operators) = (handover.version, handover.operators.clone());
+    let mut all = Operators::of(known);
+    let is_between = |signed: &&Signed<Handover>| signed.peek().is_ok_and(|it| it.version < next.version);
+    let lists =
+        next.additions.handovers.iter().filter(is_between).filter_map(|signed| all.follow(signed.clone()));
+    lists.fold(known.operators.clone(), |_, later| later)
+}
+
+/// Adds the handovers of the `other` side of a fork, by which its nodes come to trust later operators.
+pub fn merge(topology: &mut Topology, other: &Topology) {
+    let own = &mut topology.additions.handovers;
+    own.extend(Vec::from_iter(other.additions.handovers.iter().filter(|it| !own.contains(it)).cloned()));
+    own.sort_by_cached_key(|signed| signed.peek().map_or(0, |it| it.version));
+}
+
+/// A version's operators, and all whom they are known to have handed over to since.
+#[derive(Clone, Debug)]
+pub struct Operators {
+    deployment: DeploymentId,
+    /// Each with the first version after which it may sign.
+    keys: BTreeMap<PublicKey, u64>,
+}
+
+impl Operators {
+    /// Those of a version.
+    pub fn of(topology: &Topology) -> Self {
+        Self {
+            deployment: topology.deployment,
+            keys: topology.operators.iter().map(|&key| (key, topology.version)).collect(),
+        }
     }
-    operators
+
+    /// Whether a key is among them.
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// Whether a handover claims to add to them. Its signature is not checked.
+    pub fn would_gain_by(&self, signed: &Signed<Handover>) -> bool {
+        let is_known = |key, version| self.keys.get(key).is_some_and(|&since| since <= version);
+        let claimed = signed.peek();
+        claimed
+            .as_ref()
+            .is_ok_and(|it| self.entitle(it) && !it.operators.iter().all(|key| is_known(key, it.version)))
+    }
+
+    /// Takes a handover, if one of them signed it, and returns whom it lists.
+    pub fn follow(&mut self, signed: Signed<Handover>) -> Option<Vec<PublicKey>> {
+        let handover = signed.verify(|it| self.entitle(it).then_some(it.signer)).ok()?;
+        for &key in &handover.operators {
+            let since = self.keys.entry(key).or_insert(handover.version);
+            *since = handover.version.min(*since);
+        }
+        Some(handover.operators.clone())
+    }
+
+    fn entitle(&self, handover: &Handover) -> bool {
+        handover.deployment == self.deployment
+            && self.keys.get(&handover.signer).is_some_and(|&since| since < handover.version)
+    }
 }

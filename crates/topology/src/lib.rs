@@ -40,7 +40,7 @@ pub use era::Turnover;
 pub use format::{Additions, Extensions, Failover, Format, Past, StreamsPast};
 pub use founding::{Founding, majority_of};
 pub use groups::Directory;
-pub use handover::all_operators;
+pub use handover::{Handover, Operators, all_operators};
 pub use identity::{Badge, Identities};
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keeping::{Keeping, STORED_BATCH_BYTES, usable_room};

@@ -47,6 +47,15 @@ impl Topology {
             }
         }
         for (&id, stream) in &self.streams {
+            // Only a version that knew of an order can withdraw it.
+            if self.expire_before(id) < earlier.expire_before(id)
+                && self.was_made_from(earlier) == Some(false)
+            {
+                return Err(format!(
+                    "stream {} would deliver batches that operators have expired",
+                    stream.name
+                ));
+            }
             let (now, before) = (self.signers(id), earlier.signers(id));
             if let Some((_, key)) = before.difference(&now).find(|&&(_, key)| !self.is_revoked(key)) {
                 return Err(format!("stream {} would lose the batches that key {key} signed", stream.name));
@@ -116,6 +125,7 @@ impl Topology {
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
         base.add_keyrings_of(other);
+        handover::merge(&mut base, other);
         base.merge_identities([self, other]);
         [self, other].into_iter().for_each(|side| base.record_moves(side));
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);

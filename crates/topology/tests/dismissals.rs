@@ -1,6 +1,6 @@
 //! What tells a source that it has been removed or given a new key.
 
-use rankcast_topology::{Mesh, PublicKey, Sample};
+use rankcast_topology::{Mesh, Operators, PublicKey, Sample};
 
 fn sample() -> Sample {
     Sample::new().stream("s", &["r"]).receiver("x", &["r"])
@@ -23,7 +23,7 @@ fn awaited(own: &Mesh, name: &str, theirs: &Mesh) -> Option<u64> {
         .extensions
         .dismissed
         .iter()
-        .find_map(|it| own.awaited_version(key(name), it.notice.clone().unwrap()))
+        .find_map(|it| own.awaited_version(key(name), it.notice.clone().unwrap(), &Operators::of(own)))
 }
 
 #[test]
@@ -53,7 +53,11 @@ fn only_an_operator_of_the_sources_own_version_can_dismiss_it() {
         let mut changed = notice.clone();
         changed[at] ^= flip;
         assert_eq!(
-            postcard::from_bytes(&changed).ok().and_then(|it| first.awaited_version(key("s"), it)),
+            postcard::from_bytes(&changed).ok().and_then(|it| first.awaited_version(
+                key("s"),
+                it,
+                &Operators::of(&first)
+            )),
             None
         );
     }

@@ -311,3 +311,25 @@ fn revoking_a_sources_key_revokes_the_one_that_lay_beside_it() {
     assert_eq!(revoked.descends_from(&rotated), Ok(()));
     assert!(stolen.after(&revoked).says_the_same_as(&revoked));
 }
+
+#[test]
+fn only_a_version_that_knew_of_an_order_to_expire_can_withdraw_it() {
+    let (first, mut expiring) = (sample().mesh(), sample());
+    expiring.draft.streams[0].expire_before = Some(9);
+    let ordered = expiring.after(&first);
+    assert!(sample().after(&sample().after(&first)).descends_from(&ordered).is_err());
+    assert_eq!(sample().after(&ordered).descends_from(&ordered), Ok(()));
+}
+
+#[test]
+fn a_merge_convinces_a_node_that_missed_a_handover_on_the_other_side() {
+    let hand_over = |from, to, previous: &rankcast_topology::Topology| {
+        let mut sample = sample();
+        sample.draft.operators = vec![key(to).to_string()];
+        sample.draft.sign(Some(previous), &Sample::key(from)).unwrap()
+    };
+    let first = sample().mesh();
+    let (own, away) = (hand_over("operator", "both", &first), hand_over("operator", "theirs", &first));
+    let merged = hand_over("both", "both", &own.merged_with(&hand_over("theirs", "both", &away)));
+    assert!([first, own, away].iter().all(|known| known.vouch(merged.signed().clone()).is_ok()));
+}

@@ -1,10 +1,11 @@
 //! Answers a source that has been removed or given a new key with its [`Dismissal`], and takes such answers. They cross
-//! no link, as that source can no longer bring one up.
+//! no link, as that source can no longer bring one up. Each ends with one of the topology's handovers, in turn, since the
+//! source may never have heard of the operator who dismissed it.
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use rankcast_protocol::{Input, Note, lanes};
-use rankcast_topology::{Dismissal, Mesh, Signed};
+use rankcast_topology::{Dismissal, Handover, Mesh, Operators, Signed, take_decoded};
 use rankcast_wire::{Lane, Time, decode, encode};
 
 use super::{Links, offer};
@@ -20,6 +21,10 @@ const GAP: Duration = Duration::from_millis(100);
 pub(super) struct Dismissals {
     answers: BTreeMap<SocketAddr, Time>,
     checks: BTreeMap<SocketAddr, Time>,
+    /// How often each address has been answered.
+    turns: BTreeMap<SocketAddr, usize>,
+    /// Whose dismissals count, and the version that this follows from.
+    operators: Option<(u64, Operators)>,
 }
 
 fn is_due(turns: &mut BTreeMap<SocketAddr, Time>, address: SocketAddr, now: Time) -> bool {
@@ -31,9 +36,12 @@ fn is_due(turns: &mut BTreeMap<SocketAddr, Time>, address: SocketAddr, now: Time
     is_due
 }
 
+/// What follows a datagram's prefix. Release 0.5.0 neither sends nor reads the handover.
+pub(super) type Notice = (Signed<Dismissal>, Option<Signed<Handover>>);
+
 /// The notice in a datagram, if it is one.
-pub(super) fn parse(datagram: &[u8]) -> Option<Signed<Dismissal>> {
-    decode(datagram.strip_prefix(PREFIX)?)
+pub(super) fn parse(datagram: &[u8]) -> Option<Notice> {
+    take_decoded(datagram.strip_prefix(PREFIX)?).map(|(notice, rest)| (notice, decode(rest)))
 }
 
 impl<O: Clone> Links<O> {
@@ -46,8 +54,13 @@ impl<O: Clone> Links<O> {
         }
         let callers = || dismissed.iter().filter(|source| source.addresses.contains(&route.far));
         if callers().next().is_some() && is_due(&mut self.dismissals.answers, route.far, host.now()) {
+            let (turn, handovers) =
+                (self.dismissals.turns.entry(route.far).or_default(), &mesh.additions.handovers);
+            // One turn has none, so that a handover which is too long for the path holds up no notice.
+            let handover = handovers.get(*turn % (handovers.len() + 1)).map(encode).unwrap_or_default();
+            *turn += 1;
             for notice in callers().filter_map(|source| source.notice.as_ref()) {
-                host.send_unlinked(route, &mut [PREFIX, &encode(notice)].concat());
+                host.send_unlinked(route, &mut [PREFIX, &encode(notice), &handover].concat());
             }
         }
     }
@@ -55,18 +68,24 @@ impl<O: Clone> Links<O> {
     /// Stops the node's writer, if a neighbour's address brings an operator's dismissal of its key.
     pub(super) fn take_dismissal(
         &mut self,
-        notice: Signed<Dismissal>,
+        (notice, handover): Notice,
         from: SocketAddr,
         local: &mut Worker<O>,
         host: &mut dyn Host<O>,
     ) {
         let (mesh, key) = (&local.identity.mesh, local.identity.key.public());
-        let is_worth_a_check = mesh.claims_to_dismiss(key, &notice)
+        self.dismissals.operators.take_if(|(version, _)| *version != mesh.version);
+        let (_, operators) =
+            self.dismissals.operators.get_or_insert_with(|| (mesh.version, Operators::of(mesh)));
+        let handover = handover.filter(|handover| operators.would_gain_by(handover));
+        let is_worth_a_check = (handover.is_some() || mesh.claims_to_dismiss(key, &notice, operators))
             && self.routes.keys().any(|route| route.far == from)
             && is_due(&mut self.dismissals.checks, from, host.now());
-        let Some(version) = is_worth_a_check.then(|| mesh.awaited_version(key, notice)).flatten() else {
+        if !is_worth_a_check {
             return;
-        };
+        }
+        handover.into_iter().for_each(|handover| operators.follow(handover));
+        let Some(version) = mesh.awaited_version(key, notice, operators) else { return };
         for lane in lanes(mesh, local.identity.node).into_iter().filter(|it| matches!(it, Lane::Stream(_))) {
             offer(
                 lane,

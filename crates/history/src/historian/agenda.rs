@@ -204,7 +204,7 @@ impl Stream {
             (
                 Task::Marks(receiver),
                 Question::Marks { below, .. },
-                Some(Answer::Marks { marks, cursor, is_final }),
+                Some(Answer::Marks { marks, cursor, is_final, .. }),
             ) => {
                 self.cursors.insert(receiver, *cursor);
                 (!marks.is_empty(), *is_final && *below == self.head)

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod asker;
+mod recorded;
 mod routes;
 mod store;
 
@@ -15,6 +16,7 @@ use rankcast_wire::{
     disk::{self, Done, Op, Outcome},
     earliest,
 };
+use recorded::Recorded;
 pub(crate) use store::span;
 use store::{BOOKMARK, Bookmarks, Store, token};
 
@@ -48,6 +50,7 @@ struct Open {
     agenda: Agenda,
     asker: Asker,
     store: Store,
+    recorded: Recorded,
 }
 
 impl Historian {
@@ -63,7 +66,15 @@ impl Historian {
         open.agenda.ended(&ended, &self.me.mesh, out.now);
         let Ended { job: (stream, task), question, answer, .. } = ended;
         match (task, question, answer) {
-            (Task::Marks(receiver), Question::Marks { below, .. }, Some(Answer::Marks { mut marks, .. })) => {
+            (
+                Task::Marks(receiver),
+                Question::Marks { below, .. },
+                Some(Answer::Marks { mut marks, digits, .. }),
+            ) => {
+                let mut digits = digits.into_iter();
+                marks.retain(|mark| {
+                    !digits.next().flatten().is_some_and(|it| open.recorded.contradicts(stream, mark, it))
+                });
                 // An honest receiver is ahead of the question only by what overtook another batch.
                 let is_plausible =
                     |Mark { seqs, .. }: &Mark| !seqs.is_empty() && seqs.end <= below.saturating_add(1 << 20);
@@ -72,6 +83,7 @@ impl Historian {
                 open.store.marks(stream, receiver, marks, out.now);
             }
             (_, Question::Commits(_), Some(Answer::Commits { commits, .. })) => {
+                open.recorded.note(stream, &commits);
                 open.store.commits(&self.me, stream, commits, out)
             }
             _ => {}
@@ -105,7 +117,12 @@ impl Historian {
                 let (store, mut agenda) =
                     (Store::new(std::mem::take(segments), &bookmarks), Agenda::new(bookmarks));
                 agenda.set_mesh(&self.me.mesh, out.now);
-                self.state = State::Open(Box::new(Open { agenda, asker: Asker::default(), store }));
+                self.state = State::Open(Box::new(Open {
+                    agenda,
+                    asker: Asker::default(),
+                    recorded: Recorded::default(),
+                    store,
+                }));
             }
             (State::Open(open), token::SYNC | token::WRITE, _) => open.store.done(token, out),
             _ => {}
@@ -135,7 +152,7 @@ impl Historian {
             }
             State::Closed(_) | State::Opening(_) => {}
             State::Open(open) => {
-                let Open { agenda, asker, store } = &mut **open;
+                let Open { agenda, asker, store, .. } = &mut **open;
                 agenda.phase = out.phase();
                 while let Some(ended) = asker.time_out(now) {
                     agenda.ended(&ended, &me.mesh, now);

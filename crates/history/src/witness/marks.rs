@@ -1,6 +1,9 @@
 //! When batches came to a receiver.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -8,7 +11,7 @@ use rankcast_topology::take_decoded;
 use rankcast_wire::{Budget, Identity, Seq, Time, encode};
 
 use super::NOTHING;
-use crate::message::{Answer, Ask, LEAST_ROOM, Mark, Question};
+use crate::message::{Answer, Ask, Digits, LEAST_ROOM, Mark, Question};
 
 /// Each batch has its own time, unless more than so many moments come in a second, and at once. Batches then share the
 /// time of the last among them, which is up to 0.1 s late.
@@ -22,6 +25,10 @@ pub(crate) const MARKS_IN_AN_ANSWER: usize = LEAST_ROOM / 20;
 pub struct Marks {
     run: u32,
     marks: VecDeque<Mark>,
+    /// Those of each mark's last batch.
+    digits: VecDeque<Option<Digits>>,
+    /// Those of the generations that have no mark yet, by their ends.
+    new_digits: BTreeMap<Seq, Digits>,
     /// How many came before those.
     dropped: u64,
     /// The batches that have no mark yet, and when the last came.
@@ -39,6 +46,8 @@ impl Marks {
         Self {
             run: u32::from_le_bytes([a, b, c, d]),
             marks,
+            digits: VecDeque::new(),
+            new_digits: BTreeMap::new(),
             dropped,
             unmarked,
             moments,
@@ -46,11 +55,12 @@ impl Marks {
         }
     }
 
-    /// Notes batches that the receiver has verified for the first time.
-    pub fn push(&mut self, seqs: Range<Seq>, now: Time, wall: u64) {
+    /// Notes batches that the receiver has verified for the first time, with the digits of the last.
+    pub fn push(&mut self, seqs: Range<Seq>, digits: Digits, now: Time, wall: u64) {
         let joined = self.unrecorded.pop_if(|(last, at)| (last.end, *at) == (seqs.start, wall));
         self.unrecorded.push((joined.map_or(seqs.start, |(last, _)| last.start)..seqs.end, wall));
-        self.add(seqs, now, wall);
+        self.add(seqs.clone(), now, wall);
+        self.new_digits.insert(seqs.end, digits);
     }
 
     /// What has been pushed since the last call, for the next start.
@@ -89,8 +99,11 @@ impl Marks {
         for seqs in unmarked {
             let is_full = self.marks.len() == KEPT;
             self.dropped += self.marks.drain(..usize::from(is_full)).count() as u64;
+            self.digits.drain(..usize::from(is_full));
+            self.digits.push_back(self.new_digits.get(&seqs.end).copied());
             self.marks.push_back(Mark { seqs, wall_ms });
         }
+        self.new_digits.clear();
     }
 
     /// The answer, given the first number that the receiver lacks and the log still holds.
@@ -110,6 +123,7 @@ impl Marks {
         let end = ripe.min(told + MARKS_IN_AN_ANSWER);
         Answer::Marks {
             marks: self.marks.range(told..end).cloned().collect(),
+            digits: self.digits.range(told..end).copied().collect(),
             cursor: (self.run, self.dropped + end as u64),
             is_final: first_missing >= below && self.marks.range(end..).all(|mark| mark.seqs.start >= below),
         }

@@ -2,28 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rankcast_history::message::{Digits, check_digits};
 use rankcast_order::Receiver;
 use rankcast_receipts::Arrival;
 use rankcast_topology::KeyId;
-use rankcast_wire::{Generation, Seq};
+use rankcast_wire::{Generation, Seq, batch_hash};
 
 /// Past this the lowest are forgotten, and fetched again if somebody waits for them.
 const MAX_LOCKED: usize = 16_384;
 
 #[derive(Default)]
 pub struct Arrivals {
-    pub readable: Vec<Arrival>,
+    /// Each with the digits of its last batch.
+    pub readable: Vec<(Arrival, Digits)>,
     /// By their first numbers, with the keys that they wait for.
-    locked: BTreeMap<Seq, (Arrival, BTreeSet<KeyId>)>,
+    locked: BTreeMap<Seq, ((Arrival, Digits), BTreeSet<KeyId>)>,
 }
 
 impl Arrivals {
     pub fn push(&mut self, batch: &Generation, order: &Receiver) {
+        let last = batch.batch(batch.seqs().end - 1).filter(|_| batch.info().batches() > 1);
+        let arrival =
+            (batch.into(), check_digits(&last.map_or(batch.info().hash, |last| batch_hash(last.payload()))));
         let lacking = batch.lacking_keys(order.stream_keys());
         if lacking.is_empty() {
-            return self.readable.push(batch.into());
+            return self.readable.push(arrival);
         }
-        self.locked.insert(batch.seq(), (batch.into(), lacking));
+        self.locked.insert(batch.seq(), (arrival, lacking));
         if self.locked.len() > MAX_LOCKED {
             self.locked.pop_first();
         }

@@ -125,8 +125,13 @@ impl Host for Receiver {
     }
 
     fn pump(&mut self, (responder, desk, marks): &mut Parts<Self>, out: &mut Outbox) {
-        let new = self.arrivals.readable.drain(..).filter_map(|arrival| responder.arrived(arrival));
-        new.filter(|_| desk.is_watched()).for_each(|seqs| marks.push(seqs, out.now, out.wall));
+        let new = self
+            .arrivals
+            .readable
+            .drain(..)
+            .filter_map(|(arrival, digits)| Some((responder.arrived(arrival)?, digits)));
+        new.filter(|_| desk.is_watched())
+            .for_each(|(seqs, digits)| marks.push(seqs, digits, out.now, out.wall));
         let order = &mut self.order;
         responder.follow(order.handed());
         let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };

@@ -121,6 +121,13 @@ fn show_renewed(side: &Topology, merged: &Topology) {
             }
         }
     }
+    for (id, before) in merged.expired_by(side) {
+        println!(
+            "  ! stream {} loses `expire_before = {before}`, which version {} has",
+            side.stream_name(id),
+            side.version
+        );
+    }
     for (&id, stream) in &side.streams {
         if merged.stream_named(&stream.name).is_some_and(|now| now != id) {
             println!("  ! stream {} starts anew, in a later era", stream.name);

@@ -65,6 +65,10 @@ pub fn run(args: Args) -> Result<()> {
                 Some(is_addressee) => is_addressee.then(|| node.name.clone()),
                 None => Some(format!("perhaps {}", node.name)),
             });
+            let is_whole =
+                info.to.receivers(&mesh).is_some_and(|ids| ids.iter().all(|id| mesh.nodes.contains_key(id)));
+            let addressees =
+                addressees.chain((!is_whole).then(|| "receivers that this topology cannot name".into()));
             println!("  to         {}", Vec::from_iter(addressees).join(", "));
         }
     }

@@ -194,3 +194,24 @@ fn a_batch_for_another_that_expires_unread_is_no_gap() {
     assert_eq!(got.len(), 1);
     assert!(got == ["Passed"], "known limit: nothing says whom an expired batch was for");
 }
+
+#[test]
+fn a_removed_source_stops_though_it_has_never_heard_of_the_operator_who_removed_it() {
+    let mut sample = Sample::new().stream("other", &["r"]).receiver("x", &["r"]);
+    let mut grid = Grid::new(sample.clone().stream("s", &["r"]).mesh());
+    let (site, source) = (["s", "s-k1", "s-k2", "s-k3"].map(|name| grid.id(name)), grid.id("s"));
+    let mut mesh = grid.mesh.clone();
+    for (from, to) in [("operator", "second"), ("second", "third")] {
+        sample.draft.operators = vec![Sample::key(to).public().to_string()];
+        mesh = sample.clone().stream("s", &["r"]).draft.sign(Some(&mesh), &Sample::key(from)).unwrap();
+    }
+    let writes = |grid: &mut Grid| {
+        let question = Request::LastRequest { ticket: 0, publisher: "p".into() };
+        grid.world.request(source, Lane::Stream(StreamId(1)), question);
+        grid.wait(3).iter().any(|answer| matches!(answer, Answer::LastRequest(_)))
+    };
+    assert!(writes(&mut grid));
+    grid.apply(sample.draft.sign(Some(&mesh), &Sample::key("third")).unwrap());
+    grid.wait(10);
+    assert!(site.iter().all(|&node| grid.world.mesh(node).version == 1) && !writes(&mut grid));
+}

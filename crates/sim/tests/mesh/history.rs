@@ -106,3 +106,42 @@ fn relays_that_drop_the_monitors_questions_hide_nobody() {
     rig.wait(8000);
     is_whole(&mut rig, 50);
 }
+
+#[test]
+fn a_receivers_time_for_another_batch_of_the_same_number_is_not_recorded() {
+    let sample = Sample::new().stream("s", &["r"]).link("r", "q").receiver("x", &["q"]);
+    let mut rig = rig_with(&sample.attach("m", Role::Monitor, &["r"]), &["q"], |honest, me, _| {
+        // The receiver's word of the lost batch would stop the log.
+        let down = me.mesh.neighbours(me.node).iter().find(|far| far.role == Role::Receiver).unwrap().link;
+        tampered(honest, move |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            if !matches!(input, Input::Message { topic: Topic::Head, link, .. } if link == down) {
+                lane.handle(input, out);
+            }
+        })
+    });
+    rig.world.kill(rig.id("m"));
+    let disks = ["s", "s-k1", "s-k2", "s-k3", "r", "q"].map(|name| rig.id(name));
+    let disks = disks.map(|node| (node, rig.world.disk(node).clone()));
+    rig.offer();
+    rig.drain();
+    rig.world.request(
+        rig.id("x"),
+        crate::receipts::STREAM,
+        rankcast_wire::api::Request::Unsubscribe { ticket: 0 },
+    );
+    for (node, disk) in disks.clone() {
+        rig.world.kill(node);
+        *rig.world.disk(node) = disk;
+    }
+    disks.iter().for_each(|(node, _)| rig.world.start(*node));
+    rig.wait(4000);
+    (rig.offered, rig.batch_bytes) = (Vec::new(), 100);
+    rig.offer();
+    rig.world.start(rig.id("m"));
+    rig.wait(10_000);
+    let [record] = &records(&mut rig)[..] else { panic!("one batch is in the log") };
+    assert!(
+        record.bytes == 100 && record.receivers[0].wall.is_none_or(|wall| wall >= record.committed),
+        "{record:?}"
+    );
+}
