@@ -17,15 +17,16 @@ Only the last was built. The others were rejected on paper.
 | Ids that come from names, for all nodes | A group of 900 would take 5 KB in every batch, and sets that fit today would not. |
 | **Ids, and the badges of the highest 32** | A badge is the first 8 bytes of a receiver's first key. Two operators cannot give it to two machines, and the topology records it only once the key changes. |
 
-A badge passes from version to version by key, and failing that by name. So a renamed substation keeps it, and so does a replaced machine.
+A badge passes from version to version by name, and failing that by key. So a replaced machine keeps it, and so does a renamed substation. No badge is given out twice.
+The first design, 9f4d571d, went by key first. A tester (a model) showed that a spare which took a substation's place then delivered its own old commands, and passed over the substation's.
 
 ## Sets of over 32
 
 Topologies disagree about the latest ids, which are the highest, so those are listed. Of the rest a batch has the sum of the badges. A receiver that gets the same sum is sure.
-If it lacks one of those ids, as after a deletion, it goes by its id, unless a merge or a rival version has put that in doubt. If the sums differ and nothing explains it, or its id is in doubt, it gives an `ambiguous` gap.
-Batches of format 5 have no badges, and follow the same rule of doubt.
+Topologies keep the badges of ids that have gone, so deletions and renamings leave the sum as it was. If a receiver lacks one of those ids, it goes by its id, unless a merge or a rival version has put that in doubt. If the sums differ and nothing explains it, or its id is in doubt, it gives an `ambiguous` gap.
+Batches of format 5 have no badges, but a sum over the names, and follow the same rule. At first they had no sum. An abandoned version that lingered as a rival then turned every later command for its new nodes into a gap.
 
-What is left: a receiver misjudges a batch of format 5 from a fork that it has not yet heard of. At format 6 that also takes over 32 addressees added since the fork, and one whose id the receiver lacks.
+What is left: a receiver can misjudge a batch from a fork that it has not yet heard of, if a source of 0.5.0 sent it, or the receiver lacks an id in the sum. At format 6 that also takes over 32 addressees added since the fork.
 
 ## Sources and keepers
 

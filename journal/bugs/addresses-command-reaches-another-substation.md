@@ -10,4 +10,4 @@
 
 **A wrong guess.** Hashes of names looked like enough, until a renaming was thought through.
 
-**Cost.** It needs format 6. An addressed batch takes 6 B more, and 8 B for each addressee up to 32. A receiver looks up each further addressee of each batch. `GapCause` has a new variant.
+**Cost.** It needs format 6. An addressed batch takes 6 B more, and 8 B for each addressee up to 32. A source and a receiver look up each further addressee of each batch, and at format 5 hash its name. `GapCause` has a new variant.

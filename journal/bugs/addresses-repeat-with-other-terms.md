@@ -5,7 +5,7 @@
 **Cause.** The log knew a request only by its bytes.
 
 **Fix.** Each receipt also has a digest of `valid_for` and of the names as given, so a true repeat passes even after its group has changed. The signed addressees carry the names' digest, so keepers work it out as the writer does.
-Mixing it into the fingerprint would have been shorter. But `--resume` chains fingerprints, and clients send it only payloads.
+Mixing it into the fingerprint would have been shorter. But `--resume` chains fingerprints, and clients send it only payloads. It now compares the last request's terms too.
 
 **Test.** `a_repeat_is_committed_only_with_the_same_names_and_validity_at_any_writer`, in `crates/sim/tests/mesh/addresses.rs`.
 

@@ -124,10 +124,13 @@ impl Draft {
             &self.streams,
             |id| StreamId(id as u8),
             |stream| {
+                // An order stands until a file lowers it, as a receiver that was away must still learn of it.
+                let ordered = previous
+                    .and_then(|it| it.extensions.keeping.get(&it.stream_named(&stream.name)?)?.expire_before);
                 Ok(crate::Keeping {
                     seconds: stream.keep_s,
                     megabytes: stream.keep_mb,
-                    expire_before: stream.expire_before,
+                    expire_before: stream.expire_before.or(ordered),
                     rivals_expire_before: 0,
                 })
             },

@@ -28,6 +28,8 @@ pub struct Identities {
     badges: BTreeMap<NodeId, Badge>,
     /// Receivers, each with an id that has stood for it in one version, and not in another.
     doubtful: BTreeSet<(NodeId, NodeId)>,
+    /// The ids that receivers have had and no longer do, each with its badge, unless a fork gave it two.
+    former: BTreeMap<NodeId, Option<Badge>>,
     /// The named ids of nodes that have been deleted.
     retired: BTreeSet<NodeId>,
     /// In the stand-in for a merge: the nodes of both sides.
@@ -54,6 +56,11 @@ impl Topology {
     pub fn badge(&self, id: NodeId) -> Option<Badge> {
         let node = self.nodes.get(&id).filter(|node| node.role == Role::Receiver)?;
         Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
+    }
+
+    /// The badge of the receiver that has an id, or that had it before it was removed or renamed.
+    pub fn badge_once_of(&self, id: NodeId) -> Option<Badge> {
+        self.badge(id).or_else(|| *self.extensions.identities.former.get(&id)?)
     }
 
     /// Receivers, each with an id that by itself does not show whether that receiver is meant.
@@ -90,6 +97,8 @@ impl Topology {
     pub(crate) fn merge_identities(&mut self, sides: [&Self; 2]) {
         let own = &mut self.extensions.identities;
         own.merged = sides.into_iter().flat_map(Self::members).collect();
+        let former = sides.into_iter().flat_map(|side| &side.extensions.identities.former);
+        former.for_each(|(&id, &badge)| note_former(&mut own.former, id, badge));
         own.retired.extend(sides.into_iter().flat_map(|side| &side.extensions.identities.retired));
     }
 
@@ -131,7 +140,11 @@ impl Topology {
 /// Fills in who `topology`'s nodes were in `previous`.
 pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
     let (before, mut now) = (previous.receiving_members(), topology.receiving_members());
-    pass_badges(&before, &mut now, topology.version);
+    let mut former = previous.extensions.identities.former.clone();
+    for member in before.iter().filter(|it| it.is_badged && !topology.nodes.contains_key(&it.id)) {
+        note_former(&mut former, member.id, Some(member.badge));
+    }
+    pass_badges(&before, &mut now, former.values().flatten().copied());
     let is_recorded = |member: &&Member| member.is_badged && member.badge != Badge::of(member.key.0);
     // Below format 6 new batches have only ids, so those that are in use must count.
     let has_room = |(_, id): &(NodeId, NodeId)| {
@@ -142,28 +155,36 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         badges: now.iter().filter(is_recorded).map(|member| (member.id, member.badge)).collect(),
         doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),
         retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),
+        former,
         merged: Vec::new(),
     };
 }
 
-/// Gives each receiver the badge that its key had `before`, or else its name, or else one that nobody has.
-fn pass_badges(before: &[Member], now: &mut [Member], version: u64) {
+fn note_former(former: &mut BTreeMap<NodeId, Option<Badge>>, id: NodeId, badge: Option<Badge>) {
+    former.entry(id).or_insert(badge).take_if(|known| Some(*known) != badge);
+}
+
+/// Gives each receiver the badge that its name had `before`, or else its key, or else one that nobody has or has `had`.
+fn pass_badges(before: &[Member], now: &mut [Member], had: impl Iterator<Item = Badge>) {
     let (mut taken, mut left) = (BTreeSet::new(), Vec::from_iter(now));
     for is_badged in [true, false] {
-        // In a merge, the signer's own side comes first, and wins.
-        let before = || before.iter().rev().filter(|member| member.is_badged == is_badged);
-        let by_key = BTreeMap::from_iter(before().map(|member| (member.key, member.badge)));
-        let by_name = BTreeMap::from_iter(before().map(|member| (&member.name[..], member.badge)));
-        let mut give = |member: &mut Member, badge: Option<&Badge>| {
-            badge.filter(|&&badge| taken.insert(badge)).map(|&badge| member.badge = badge).is_some()
-        };
-        left.retain_mut(|member| !give(member, by_key.get(&member.key)));
-        left.retain_mut(|member| !give(member, by_name.get(&member.name[..])));
+        // Each side of a fork may have a receiver of one name, and then the key decides.
+        for (by_name, by_key) in [(true, true), (true, false), (false, true)] {
+            let mark = |it: &Member| (by_name.then(|| it.name.clone()), by_key.then_some(it.key));
+            // In a merge, the signer's own side comes first, and wins.
+            let before = before.iter().rev().filter(|member| member.is_badged == is_badged);
+            let badges = BTreeMap::from_iter(before.map(|member| (mark(member), member.badge)));
+            left.retain_mut(|member| {
+                let free = badges.get(&mark(member)).filter(|&&badge| taken.insert(badge));
+                free.map(|&badge| member.badge = badge).is_none()
+            });
+        }
     }
+    taken.extend(had);
     for member in left {
-        // Its key was the first of a receiver that has another by now.
-        if !taken.insert(member.badge) {
-            member.badge = Badge::of(blake3::derive_key("rankcast badge 1", &encode(&(member.key, version))));
+        // Its key may have been another receiver's first.
+        while !taken.insert(member.badge) {
+            member.badge = Badge::of(blake3::derive_key("rankcast badge 1", &member.badge.0));
         }
     }
 }

@@ -125,6 +125,9 @@ impl Topology {
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
         base.add_keyrings_of(other);
+        for (id, before) in base.expired_by(other) {
+            base.extensions.keeping.entry(id).or_default().expire_before = Some(before);
+        }
         handover::merge(&mut base, other);
         base.merge_identities([self, other]);
         [self, other].into_iter().for_each(|side| base.record_moves(side));

@@ -318,7 +318,16 @@ fn only_a_version_that_knew_of_an_order_to_expire_can_withdraw_it() {
     expiring.draft.streams[0].expire_before = Some(9);
     let ordered = expiring.after(&first);
     assert!(sample().after(&sample().after(&first)).descends_from(&ordered).is_err());
-    assert_eq!(sample().after(&ordered).descends_from(&ordered), Ok(()));
+    expiring.draft.streams[0].expire_before = Some(0);
+    assert_eq!(expiring.after(&ordered).descends_from(&ordered), Ok(()));
+    // Leaving the line out withdraws nothing, in a merge either.
+    let merged =
+        sample().draft.sign(Some(&sample().after(&first).merged_with(&ordered)), &Sample::key("operator"));
+    assert_eq!(
+        [sample().after(&ordered), merged.unwrap()]
+            .map(|it| it.expire_before(rankcast_topology::StreamId(0))),
+        [9, 9]
+    );
 }
 
 #[test]

@@ -137,13 +137,47 @@ fn a_large_group_from_an_unknown_fork_reaches_none_of_those_who_have_its_ids() {
 }
 
 #[test]
-fn a_new_substation_under_a_former_ones_name_gets_none_of_its_commands() {
-    let (mut sample, before) = first(Format::Six, 2);
+fn a_name_or_a_machine_that_is_used_again_brings_no_commands_with_it() {
+    let (mut sample, before) = first(Format::Six, 3);
+    let takers = |name, mesh: &Mesh| {
+        let (to, _) = address(&before, name);
+        let takers = mesh.receivers(STREAM).filter(|&id| to.include(id, mesh).unwrap());
+        Vec::from_iter(takers.map(|id| mesh.node_name(id)))
+    };
+    // The spare x2 takes the place of x1's machine.
+    let spare = sample.draft.nodes.pop().unwrap();
+    sample.draft.nodes.last_mut().unwrap().key = spare.key;
+    let replaced = sign(&sample, Some(&before));
+    assert_eq!([takers("x1", &replaced), takers("x2", &replaced)], [&["x1"][..], &[]]);
+    // Then x1 is renamed and x0 deleted. A new substation gets the one's name, and the other's machine.
     sample.draft.nodes.last_mut().unwrap().name = "old".into();
-    add(&mut sample, "x1", "elsewhere");
-    let (after, (to, _)) = (sign(&sample, Some(&before)), address(&before, "x1"));
+    sample.draft.nodes.retain(|node| node.name != "x0");
+    let renamed = sign(&sample, Some(&replaced));
+    add(&mut sample, "x1", "x0");
+    let reused = sign(&sample, Some(&renamed));
+    assert_eq!([takers("x1", &reused), takers("x0", &reused)], [&["old"][..], &[]]);
+}
+
+#[test]
+fn an_early_member_of_a_large_group_keeps_its_commands_through_a_renaming_and_anothers_deletion() {
+    let (mut sample, before) = first(Format::Six, 50);
+    sample.draft.nodes.retain(|node| node.name != "x0");
+    sample.draft.nodes.iter_mut().find(|node| node.name == "x1").unwrap().name = "new".into();
+    let (after, (to, _)) = (sign(&sample, Some(&before)), address(&before, "east"));
+    assert!(after.receivers(STREAM).all(|id| to.include(id, &after) == Some(true)));
+}
+
+#[test]
+fn an_abandoned_version_that_lingers_puts_no_new_batch_of_format_5_in_doubt() {
+    let (sample, base) = first(Format::Five, 1);
+    let [abandoned, own] = [["a", "b"], ["b", "a"]].map(|names| {
+        let mut sample = sample.clone();
+        names.into_iter().for_each(|name| add(&mut sample, name, name));
+        sign(&sample, Some(&base))
+    });
+    let ((to, _), own) = (address(&own, "a"), own.with_rival_keys(&[abandoned]));
     assert_eq!(
-        ["old", "x1"].map(|name| to.include(after.node_named(name).unwrap(), &after)),
+        ["a", "b"].map(|name| to.include(own.node_named(name).unwrap(), &own)),
         [Some(true), Some(false)]
     );
 }

@@ -84,7 +84,7 @@ impl<O: Clone> Links<O> {
         if !is_worth_a_check {
             return;
         }
-        handover.into_iter().for_each(|handover| operators.follow(handover));
+        handover.into_iter().for_each(|handover| _ = operators.follow(handover));
         let Some(version) = mesh.awaited_version(key, notice, operators) else { return };
         for lane in lanes(mesh, local.identity.node).into_iter().filter(|it| matches!(it, Lane::Stream(_))) {
             offer(

@@ -178,7 +178,7 @@ impl Cursor {
             self.ties = ties.into_owned();
             out.reply(Reply { ticket: self.ticket, answer: Answer::Ties(self.ties.clone()) });
         }
-        let mut gaps = Vec::new();
+        let mut gaps = Vec::<(Range<Seq>, _)>::new();
         self.held_until = None;
         let floor = self.floor.max(self.cancelled.before());
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
@@ -199,6 +199,8 @@ impl Cursor {
                 } else if is_for_me.is_none() {
                     self.tell_passed(out);
                     let (seqs, cause) = (self.position..self.position + 1, GapCause::Ambiguous);
+                    let run = gaps.pop_if(|(last, why)| (last.end, *why) == (seqs.start, cause));
+                    gaps.push((run.map_or(seqs.start, |(run, _)| run.start)..seqs.end, cause));
                     self.note_skipped(seqs.clone());
                     self.step_past(batch.history(), out.now);
                     self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);

@@ -334,7 +334,9 @@ impl Subscriptions {
                 clock,
                 out,
             ) {
-                if cause == GapCause::Expired {
+                if cause == GapCause::Ambiguous {
+                    self.losses.expired(seqs, cursor.owed, &mut self.seen, routes, out);
+                } else if cause == GapCause::Expired {
                     self.losses.expired(
                         if horizon.is_void(seqs.start) {
                             seqs

@@ -116,6 +116,10 @@ fn a_receiver_beyond_a_fork_takes_no_command_for_the_one_that_has_its_id_at_the_
         grid.wait(5);
         assert!(grid.is_committed("s", 1, &["west"], None) && grid.is_committed("s", 2, &[], None));
         assert_eq!(grid.read(shared_id), [expected, "Batch"]);
+        assert_eq!(
+            grid.world.counters(shared_id)[rankcast_wire::Counter::Expired],
+            u64::from(expected == "Ambiguous")
+        );
     }
 }
 
@@ -214,4 +218,19 @@ fn a_removed_source_stops_though_it_has_never_heard_of_the_operator_who_removed_
     grid.apply(sample.draft.sign(Some(&mesh), &Sample::key("third")).unwrap());
     grid.wait(10);
     assert!(site.iter().all(|&node| grid.world.mesh(node).version == 1) && !writes(&mut grid));
+}
+
+#[test]
+#[should_panic(expected = "known limit: it was signed before the group changed")]
+fn a_batch_that_is_numbered_just_as_the_log_halts_goes_to_its_group_as_at_the_commit() {
+    let mut grid = Grid::new(with_east(sample(Format::Six), "x").mesh());
+    let frozen = ["s-k1", "s-k2"].map(|name| grid.id(name));
+    frozen.into_iter().for_each(|keeper| grid.world.pause(keeper));
+    grid.offer("s", 1, &["east"], None);
+    grid.apply(with_east(sample(Format::Six), "y").after(&grid.mesh));
+    grid.wait(10);
+    frozen.into_iter().for_each(|keeper| grid.world.resume(keeper));
+    let got = grid.read(grid.id("y"));
+    assert_eq!(got.len(), 1);
+    assert!(got == ["Batch"], "known limit: it was signed before the group changed");
 }

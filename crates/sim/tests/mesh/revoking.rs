@@ -335,8 +335,8 @@ fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_stor
     grid.sample.draft.streams[0].expire_before = Some(8);
     grid.apply();
     assert_eq!(grid.cancelled, [(8, false), (8, true)]);
-    // An order that has been carried out stands, even if a later version leaves it out.
-    grid.sample.draft.streams[0].expire_before = None;
+    // An order that has been carried out stands, even if a later version lowers it.
+    grid.sample.draft.streams[0].expire_before = Some(0);
     grid.apply();
     grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 100 });
     grid.wait(1000);
@@ -367,7 +367,7 @@ fn an_order_to_expire_that_the_log_refuses_costs_no_batch_once_it_is_withdrawn()
     grid.sample.draft.streams[0].expire_before = Some(1000);
     grid.apply();
     grid.subscribe();
-    grid.sample.draft.streams[0].expire_before = None;
+    grid.sample.draft.streams[0].expire_before = Some(0);
     grid.apply();
     grid.publish("s");
     assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));

@@ -4,7 +4,7 @@
 //! addressees = ids ‖ meaning
 //! ```
 //!
-//! Ids are short, but another topology may have given them to other receivers. So from format 6 the [`Meaning`] says whom
+//! Ids are short, but another topology may have given them to other receivers. So the [`Meaning`] says whom
 //! they stand for. Release 0.5.0 wrote none, and reads no further than the ids.
 
 use std::{
@@ -44,7 +44,7 @@ struct Meaning<'a> {
     /// The badges of those with the highest ids, in order and end to end. They are the latest to have been added, and so
     /// the ones that topologies can disagree about.
     badges: &'a [u8],
-    /// The sum of the others' badges.
+    /// The sum of the others' badges. Format 5 lists no badge, and has the sum of the hashes of all their names.
     others: u64,
 }
 
@@ -55,13 +55,14 @@ impl Addressees {
     /// The `receivers` that `names` stand for in a topology, unless they take more than [`MAX_ADDRESS_BYTES`].
     pub fn named(names: &[String], receivers: &[NodeId], topology: &Topology) -> Option<Self> {
         let bare = Self::only(receivers.iter().copied())?;
-        let ids = if topology.format >= Format::Six { bare.ids() } else { Vec::new() };
-        let (others, listed) = ids.split_at(ids.len().saturating_sub(MAX_BADGES));
+        let (ids, has_badges) = (bare.ids(), topology.format >= Format::Six);
+        let (others, listed) =
+            ids.split_at(ids.len().saturating_sub(if has_badges { MAX_BADGES } else { 0 }));
         let badges = listed.iter().map(|&id| Some(topology.badge(id)?.0)).collect::<Option<Vec<_>>>()?;
         let meaning = Meaning {
             names: names_digest(names),
             badges: badges.as_flattened(),
-            others: sum(others, topology)?,
+            others: sum(others, has_badges, topology)?,
         };
         let bytes = [bare.bytes(), &crate::encode(&meaning)].concat();
         if topology.format < Format::Six && bytes.len() > MAX_ID_BYTES {
@@ -105,17 +106,21 @@ impl Addressees {
         if topology.badge(receiver).is_some_and(|badge| badges.contains(&badge.0)) {
             return Some(true);
         }
-        let ids = if badges.is_empty() { Vec::new() } else { self.ids() };
+        let ids = self.ids();
         let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
         if topology.format < Format::Six && listed.contains(&receiver) {
             // Its topology does not say what its first key was.
             return None;
         }
         let is_unlisted = |id| listed.first().is_none_or(|&first| id < first) && form.contains(id);
-        let agrees = sum(others, topology).filter(|_| !badges.is_empty()).map(|sum| sum == meaning.others);
+        let agrees = meaning.agrees(others, topology);
         let mut doubts = topology.doubtful_ids().filter(|&(_, id)| is_unlisted(id)).peekable();
         let is_sure = match agrees {
-            Some(true) => true,
+            Some(true) if badges.is_empty() => true,
+            Some(true) => {
+                let own = topology.badge(receiver);
+                return Some(others.iter().any(|&id| topology.badge_once_of(id) == own));
+            }
             // The source gives some of these ids to other receivers, and nothing here shows which.
             Some(false) if doubts.peek().is_none() => false,
             _ => doubts.all(|(doubter, _)| doubter != receiver),
@@ -125,23 +130,28 @@ impl Addressees {
 
     /// The ids that a topology has for them, if that can be told. One that it has removed keeps the id that it had.
     pub fn receivers(&self, topology: &Topology) -> Option<BTreeSet<NodeId>> {
-        let (ids, badges) = (self.ids(), self.parts()?.1.badges.as_chunks().0);
+        let (ids, meaning) = (self.ids(), self.parts()?.1);
+        let badges = meaning.badges.as_chunks().0;
         let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
-        let is_sure = match sum(others, topology).filter(|_| !badges.is_empty()) {
-            Some(sum) => sum == self.parts()?.1.others,
-            None => topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err()),
-        };
+        let is_undoubted = || topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err());
+        let is_sure = meaning.agrees(others, topology).unwrap_or_else(is_undoubted);
         let bearers = std::cell::LazyCell::new(|| {
             BTreeMap::from_iter(topology.nodes.keys().filter_map(|&id| Some((topology.badge(id)?, id))))
         });
-        let find = |(&id, &badge): (&NodeId, _)| match topology.badge(id) {
+        let find = |(id, badge)| match topology.badge(id) {
             Some(own) if own == Badge(badge) => Some(id),
             _ => bearers
                 .get(&Badge(badge))
                 .copied()
                 .or((topology.has_given_out(id) && topology.key(id).is_none()).then_some(id)),
         };
-        let found = listed.iter().zip(badges).map(find).chain(others.iter().copied().map(Some));
+        let find_other = |id| topology.badge_once_of(id).map_or(Some(id), |badge| find((id, badge.0)));
+        let found = listed
+            .iter()
+            .copied()
+            .zip(badges.iter().copied())
+            .map(find)
+            .chain(others.iter().copied().map(find_other));
         is_sure.then(|| found.collect())?
     }
 
@@ -191,9 +201,25 @@ impl Form<'_> {
     }
 }
 
-/// The sum of some receivers' badges, if the topology has them all.
-fn sum(ids: &[NodeId], topology: &Topology) -> Option<u64> {
-    ids.iter().try_fold(0, |sum: u64, &id| Some(sum.wrapping_add(u64::from_le_bytes(topology.badge(id)?.0))))
+impl Meaning<'_> {
+    /// Whether the ids whose badges are not listed stand for the same receivers in a topology, if anything shows that.
+    fn agrees(&self, others: &[NodeId], topology: &Topology) -> Option<bool> {
+        let has_badges = !self.badges.is_empty();
+        let has_sum = has_badges || self.others != 0;
+        Some(has_sum.then(|| sum(others, has_badges, topology))?? == self.others)
+    }
+}
+
+/// The sum of some receivers' badges, or else of the hashes of their names, if the topology knows them all.
+fn sum(ids: &[NodeId], of_badges: bool, topology: &Topology) -> Option<u64> {
+    let term = |id| match of_badges {
+        true => topology.badge_once_of(id).map(|badge| badge.0),
+        false => blake3::hash(topology.nodes.get(&id)?.name.to_lowercase().as_bytes())
+            .as_bytes()
+            .first_chunk()
+            .copied(),
+    };
+    ids.iter().try_fold(0, |sum: u64, &id| Some(sum.wrapping_add(u64::from_le_bytes(term(id)?))))
 }
 
 /// The same for the same names, in any order and letter case.
