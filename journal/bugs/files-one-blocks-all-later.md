@@ -8,6 +8,6 @@ Found by a tester (a model) of the connectors, on real processes of 0.5.0.
 
 **Fix.** What concerns one file is its sender's verdict: a failed rename, a former file that cannot be read, and a size that the file system refuses. A draft takes the mode of the file that it replaces, and its owner if it may.
 
-**Cost.** A rename that fails once is not tried again. A file's owner can always write it.
+**Cost.** A rename that fails once is not tried again.
 
 **Test.** `test_a_file_that_cannot_be_replaced_holds_up_no_other` in `hosts/test_connectors.py`, and `a_private_file_stays_private_while_it_is_replaced`.

@@ -6,7 +6,9 @@ Found by a tester (a model) of the operator's tools, with 0.5.0.
 
 **Cause.** The check guessed from the number of separators, which short rows lack.
 
-**Fix.** A cell of several lines must also stand between quotes in the file.
+**Fix.** A cell with a line break or a separator must also stand between quotes in the file.
+
+**What failed.** I first checked only cells of several lines. A tester (a model) of the fixes put the quote in the last row.
 
 **Cost.** None.
 

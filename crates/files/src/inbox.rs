@@ -5,10 +5,12 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     time::Duration,
 };
+
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 
 use crate::{Piece, Transfer};
 
@@ -17,6 +19,9 @@ const DRAFT: &str = ".rankcast-draft-";
 const ABANDONED: Duration = Duration::from_secs(86_400);
 /// Senders take turns at a source, so one that is alive has a piece among so many.
 const MISSED_TURNS: u64 = 64;
+/// The mode of a draft that is to replace a file.
+const PRIVATE: u32 = 0o600;
+const ACL: &str = "system.posix_acl_access";
 
 /// That a file is in place and on the disk, or else why not.
 pub type Verdict = Result<(), String>;
@@ -80,7 +85,7 @@ impl Inbox {
         let mut options = File::options();
         if *offset == 0 {
             let replaced = self.folder.join(&transfer.name).metadata();
-            options.create(true).mode(replaced.map_or(0o666, |replaced| replaced.mode() & 0o666 | 0o600));
+            options.create(true).mode(replaced.map_or(0o666, |_| PRIVATE));
         }
         if_present(options.write(true).open(draft).and_then(|file| file.write_all_at(bytes, *offset)))
     }
@@ -104,14 +109,11 @@ impl Inbox {
             Err("a folder has its name".into())
         } else if has_hash(draft)? {
             let file = File::open(draft)?;
-            if let Ok(replaced) = path.metadata() {
-                // Only root may give a file away, and some file systems have neither owners nor modes.
-                _ = chown(draft, None, Some(replaced.gid())).and(chown(draft, Some(replaced.uid()), None));
-                // After a crash here, the draft is written again.
-                _ = file.set_permissions(Permissions::from_mode(replaced.mode() & 0o777 | 0o600));
-            }
+            let permissions = take_rights(&file, &path);
             file.sync_all()?;
-            fs::rename(draft, &path).map_err(|error| format!("it cannot be put in place: {error}"))
+            let renamed = fs::rename(draft, &path);
+            _ = permissions.map(|permissions| file.set_permissions(permissions));
+            renamed.map_err(|error| format!("it cannot be put in place: {error}"))
         } else if has_hash(&path).unwrap_or(false) {
             Ok(())
         } else {
@@ -137,6 +139,21 @@ impl Inbox {
         }
         Ok(())
     }
+}
+
+/// Gives a draft the rights of the file that it is to replace, as far as this user and file system allow. Returns its last
+/// mode: until it is in place, its owner must be able to write it again after a crash.
+fn take_rights(draft: &File, replaced: &Path) -> Option<Permissions> {
+    let (former, mut acl) = (replaced.metadata().ok()?, vec![0; 1 << 16]);
+    let has_group = fchown(draft, None, Some(former.gid())).is_ok();
+    _ = fchown(draft, Some(former.uid()), None);
+    let copied = getxattr(replaced, ACL, &mut acl[..])
+        .map(|len| fsetxattr(draft, ACL, &acl[..len], XattrFlags::empty()));
+    // The group's rights must not go to another group. With an ACL, they are only its mask.
+    let mode = former.mode()
+        & if has_group && !matches!(copied, Ok(Err(_))) { 0o777 } else { 0o707 | (former.mode() & 0o7) << 3 };
+    _ = draft.set_permissions(Permissions::from_mode(mode | PRIVATE));
+    Some(Permissions::from_mode(mode))
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -87,3 +87,22 @@ fn a_private_file_stays_private_while_it_is_replaced() {
         }
     }
 }
+
+#[test]
+fn a_replaced_file_keeps_its_acl_and_stays_read_only() {
+    const ACL: &str = "system.posix_acl_access";
+    let inbox = tempdir().unwrap();
+    let path = inbox.path().join("key");
+    fs::write(&path, "former").unwrap();
+    // After the version: the owner, a user, the group, the mask and the others, each with its rights and id.
+    let entries =
+        [(1_u16, 4_u16, u32::MAX), (2, 4, 0), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+    let entries = entries
+        .map(|(tag, rights, id)| [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+    let acl = [&2_u32.to_le_bytes()[..], &entries.concat()].concat();
+    rustix::fs::setxattr(&path, ACL, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+    assert_eq!(receive(inbox.path(), &pieces("key", 10)), [Ok(())]);
+    let mut kept = [0; 100];
+    let len = rustix::fs::getxattr(&path, ACL, &mut kept[..]).unwrap();
+    assert_eq!(kept[..len], acl);
+}

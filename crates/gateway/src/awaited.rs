@@ -10,7 +10,7 @@ use crate::{
     message::Ticket,
 };
 
-/// The commands that await one kind of answer: a confirmation, or a termination.
+/// The commands that await their confirmations.
 #[derive(Default)]
 pub struct Awaited {
     by_subject: HashMap<Vec<u8>, Equals>,

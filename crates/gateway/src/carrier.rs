@@ -24,7 +24,7 @@ use crate::{
 
 /// How long a source that serves is waited for.
 const TO_OPEN: Duration = Duration::from_secs(30);
-const CHECK_AGAIN: Duration = Duration::from_millis(250);
+const CHECK_AGAIN: Duration = Duration::from_secs(1);
 
 /// One command from a master.
 pub struct Command {
@@ -103,8 +103,13 @@ impl Carrier {
     /// Finds out which of these receivers are gone, at each new topology.
     pub async fn watch_receivers(self: Arc<Self>, receivers: BTreeSet<String>) {
         let mut described = self.described.clone();
-        while described.changed().await.is_ok() {
-            for receiver in &receivers {
+        loop {
+            // The source that answered may have lacked the latest version, so those that it called gone are asked about again.
+            let Ok(new) = timeout(CHECK_AGAIN, described.changed()).await.ok().transpose() else { return };
+            for receiver in receivers
+                .iter()
+                .filter(|&receiver| new.is_some() || self.gone.borrow().contains_key(receiver))
+            {
                 match self.confirmer.check(&Wait::of([receiver])).await {
                     Ok(_) => self.gone.send_modify(|gone| _ = gone.remove(receiver)),
                     Err(Error::Refused(why)) => {
@@ -138,7 +143,7 @@ impl Carrier {
             tokio::spawn(async move {
                 let prepared = command.reply(sent, &carrier.confirmer, stale_at).await;
                 if let Answer::Prepared(_) = prepared {
-                    carrier.paced(|pace, _| pace.measure(clock::now().saturating_sub(asked)));
+                    carrier.paced(|pace, _| pace.measure(clock::now().saturating_sub(asked), clock::now()));
                 }
                 carrier.commit(&command, prepared, turn).await;
                 drop(place);

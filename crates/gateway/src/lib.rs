@@ -11,6 +11,7 @@ mod connection;
 pub mod master;
 mod message;
 mod pace;
+mod precedence;
 pub mod rtu;
 pub mod session;
 mod tickets;

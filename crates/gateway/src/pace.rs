@@ -7,14 +7,16 @@ use std::time::Duration;
 /// What a source admits (docs/planning.md, "Overload"): so many times the declared rate, and so many batches at once.
 const SLACK: f64 = 1.2;
 const BURST: u32 = 32;
+/// Even the lowest rate brings a ticket in about this time, while commands wait.
+const LATELY: Duration = Duration::from_secs(2);
 
 /// Its times are on [`rankcast_client::clock::now`].
 #[derive(Default)]
 pub struct Pace {
     /// When the stream will have had room for all that is booked.
     booked_until: Duration,
-    /// How long tickets have lately taken to come.
-    round_trip: Duration,
+    /// The least that a ticket has lately taken to come, and when it came. One station that stalls says nothing of the others.
+    quickest: Option<(Duration, Duration)>,
 }
 
 impl Pace {
@@ -27,7 +29,8 @@ impl Pace {
         valid_for: Duration,
         now: Duration,
     ) -> Option<Duration> {
-        let latest = (came + valid_for).saturating_sub((2 * self.round_trip).max(valid_for / 10));
+        let in_hand = (2 * self.round_trip(now).unwrap_or_default()).clamp(valid_for / 10, valid_for / 2);
+        let latest = came + valid_for - in_hand;
         (self.opens(rate, now) <= latest.max(now)).then(|| self.book(2, rate, now))
     }
 
@@ -39,8 +42,14 @@ impl Pace {
     }
 
     /// A ticket has come after so long.
-    pub fn measure(&mut self, round_trip: Duration) {
-        self.round_trip = (7 * self.round_trip + round_trip) / 8;
+    pub fn measure(&mut self, round_trip: Duration, now: Duration) {
+        if self.round_trip(now).is_none_or(|least| round_trip <= least) {
+            self.quickest = Some((round_trip, now));
+        }
+    }
+
+    fn round_trip(&self, now: Duration) -> Option<Duration> {
+        self.quickest.filter(|&(_, came)| now < came + LATELY).map(|(round_trip, _)| round_trip)
     }
 
     fn opens(&self, rate: u32, now: Duration) -> Duration {
@@ -59,9 +68,13 @@ mod tests {
     #[test]
     fn a_burst_is_admitted_as_far_as_the_stream_has_room_before_its_round_trips() {
         let (now, valid_for) = (Duration::from_secs(100), Duration::from_secs(3));
-        for (rate, round_trip_ms, room) in [(1, 0, 17), (100, 0, 178), (100, 1000, 76), (2000, 0, 3256)] {
+        for (rate, round_trip_ms, room) in [(1, 0, 17), (100, 0, 178), (100, 500, 136), (2000, 0, 3256)] {
             let mut pace = Pace::default();
-            (0..100).for_each(|_| pace.measure(Duration::from_millis(round_trip_ms)));
+            // Neither an earlier stall counts, nor one slow station.
+            pace.measure(valid_for, now - LATELY);
+            assert_eq!(pace.round_trip(now), None);
+            pace.measure(Duration::from_millis(round_trip_ms), now);
+            pace.measure(valid_for, now);
             let starts = Vec::from_iter((0..9000).filter_map(|_| pace.admit(rate, now, valid_for, now)));
             assert!(starts.len().abs_diff(room) <= 1 && starts.is_sorted(), "{} at {rate}", starts.len());
             let later = now + Duration::from_secs(30);

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rankcast_client::{Batch, Endpoint, Event, Kind, Start, Subscriber, proto::Description};
+use rankcast_client::{Batch, Endpoint, Error, Event, Kind, Start, Subscriber};
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -14,8 +14,9 @@ use tracing::{info, warn};
 use crate::{
     connection::Connection,
     message::{Answer, CONSUMER, Request, Ticket},
+    precedence::Precedence,
     session::Session,
-    tickets::Tickets,
+    tickets::{OVERTAKEN, Tickets},
 };
 
 /// How soon an RTU is called again, and how long a call may take. It is on the substation's own network.
@@ -24,23 +25,25 @@ const TO_CONNECT: Duration = Duration::from_secs(5);
 /// How long the kernel tries to get bytes to the RTU, even once this process has ended. Left alone it tries for minutes, and a
 /// breaker would operate when its cable was put back.
 const TO_CROSS_MS: u32 = 1_000;
+/// The receiver is asked for them once a second.
+const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
 
 struct Gateway {
     receiver: Endpoint,
-    described: watch::Receiver<Description>,
-    streams: Vec<String>,
+    streams: watch::Receiver<Vec<String>>,
+    precedence: Precedence,
     subscriber: Subscriber,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
 }
 
-/// Gives the commands that come to `receiver`, on each stream that it is `described` to take, to the RTU at `address`.
+/// Gives the commands that come to `receiver`, on each of its `streams`, to the RTU at `address`.
 /// It ends only if the receiver refuses it.
-pub async fn run(receiver: Endpoint, described: watch::Receiver<Description>, address: &str) -> Result<()> {
-    let streams = described.borrow().streams.clone();
-    let mut subscriber = subscribe(&receiver, &streams);
+pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, address: &str) -> Result<()> {
+    let mut subscriber = subscribe(&receiver, &streams.borrow());
     subscriber.begin().await;
-    let mut gateway = Gateway { receiver, described, streams, subscriber, tickets: Tickets::new() };
+    let mut gateway =
+        Gateway { receiver, streams, precedence: Precedence::default(), subscriber, tickets: Tickets::new() };
     let mut pause = Duration::ZERO;
     loop {
         let mut calling = std::pin::pin!(call(address, std::mem::replace(&mut pause, RETRY)));
@@ -48,15 +51,21 @@ pub async fn run(receiver: Endpoint, described: watch::Receiver<Description>, ad
             gateway.send_answers();
             tokio::select! {
                 rtu = &mut calling => break rtu,
-                event = gateway.subscriber.next() => gateway.take(event?, None)?,
-                Ok(()) = gateway.described.changed() => gateway.take_up_streams().await,
+                event = gateway.subscriber.next() => gateway.take(event, None).await?,
+                Ok(()) = gateway.streams.changed() => gateway.take_up_streams().await,
                 () = until(gateway.tickets.deadline()) => gateway.tickets.expire(Instant::now()),
             }
         };
         info!("connected to the RTU at {address}");
         let why = gateway.serve(rtu).await?;
         warn!("lost the RTU at {address}: {why}");
+        gateway.tickets.disconnect(Instant::now());
     }
+}
+
+/// A subscription fails when its last stream goes. This waits to hear whether another has come in its place.
+pub async fn is_replaced(streams: &mut watch::Receiver<Vec<String>>) -> bool {
+    matches!(timeout(TO_HEAR_OF_STREAMS, streams.changed()).await, Ok(Ok(())))
 }
 
 fn subscribe(receiver: &Endpoint, streams: &[String]) -> Subscriber {
@@ -104,24 +113,27 @@ impl Gateway {
                     Ok(asdus) => asdus.into_iter().for_each(|asdu| self.tickets.hear(asdu, Instant::now())),
                     Err(why) => return Ok(why),
                 },
-                event = self.subscriber.next(), if has_room => self.take(event?, Some(&mut rtu.session))?,
-                Ok(()) = self.described.changed() => self.take_up_streams().await,
+                event = self.subscriber.next(), if has_room => self.take(event, Some(&mut rtu.session)).await?,
+                Ok(()) = self.streams.changed() => self.take_up_streams().await,
                 () = until(self.tickets.deadline()) => self.tickets.expire(Instant::now()),
             }
         }
     }
 
     async fn take_up_streams(&mut self) {
-        let before = std::mem::replace(&mut self.streams, self.described.borrow().streams.clone());
-        if self.streams.iter().any(|stream| !before.contains(stream)) {
-            info!("reading {} from now on", self.streams.join(", "));
-            // If this fails, batches come again, and their tickets are spent.
-            _ = self.subscriber.flush().await;
-            self.subscriber = subscribe(&self.receiver, &self.streams);
-        }
+        // If this fails, batches come again, and their tickets are spent.
+        _ = self.subscriber.flush().await;
+        let streams = self.streams.borrow();
+        info!("reading {} from now on", streams.join(", "));
+        self.subscriber = subscribe(&self.receiver, &streams);
     }
 
-    fn take(&mut self, Event { stream, kind }: Event, rtu: Option<&mut Session>) -> Result<()> {
+    async fn take(&mut self, event: Result<Event, Error>, rtu: Option<&mut Session>) -> Result<()> {
+        if event.is_err() && is_replaced(&mut self.streams).await {
+            self.take_up_streams().await;
+            return Ok(());
+        }
+        let Event { stream, kind } = event?;
         if let Kind::Batch(batch) = kind {
             batch.set_taken(self.act(stream, &batch, rtu)?);
         }
@@ -146,7 +158,13 @@ impl Gateway {
                 self.tickets.prepare(asker, ticket, command, valid_for, now);
             }
             (Request::Commit(ticket), _) => {
+                let came = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);
+                let is_overtaken =
+                    |command: &&_| self.precedence.is_overtaken(command, &batch.publisher, came);
+                let obstacle =
+                    obstacle.or(self.tickets.command(ticket).filter(is_overtaken).and(Some(OVERTAKEN)));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {
+                    self.precedence.note(&command, &batch.publisher, came);
                     rtu.send(command, now);
                 }
             }

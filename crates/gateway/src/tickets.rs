@@ -11,6 +11,7 @@ use crate::{
 
 /// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
 const NEVER: Duration = Duration::from_secs(60);
+pub const OVERTAKEN: &str = "a later command for its object went first";
 
 /// `A` stands for a batch that awaits its reply.
 enum State<A> {
@@ -35,15 +36,14 @@ pub struct Tickets<A> {
     /// In the order of their last changes.
     open: Vec<Open<A>>,
     confirmations: Awaited,
-    terminations: Awaited,
     /// The replies to send.
     pub answers: Vec<(A, Answer)>,
 }
 
 impl<A> Tickets<A> {
     pub fn new() -> Self {
-        let (open, confirmations, terminations, answers) = Default::default();
-        Self { open, confirmations, terminations, answers }
+        let (open, confirmations, answers) = Default::default();
+        Self { open, confirmations, answers }
     }
 
     /// Holds a command that is valid for so long.
@@ -59,6 +59,11 @@ impl<A> Tickets<A> {
         self.answers.push((asker, Answer::Prepared(ticket)));
     }
 
+    /// The command that a ticket is for.
+    pub fn command(&self, ticket: Ticket) -> Option<&Asdu> {
+        self.open.iter().rfind(|open| open.ticket == ticket).map(|open| &open.command)
+    }
+
     /// Spends a ticket. Returns the command to send, unless there is an `obstacle`.
     pub fn commit(&mut self, asker: A, ticket: Ticket, obstacle: Option<&str>, now: Instant) -> Option<Asdu> {
         let is_it =
@@ -68,8 +73,7 @@ impl<A> Tickets<A> {
             return None;
         };
         let open = self.open.remove(at);
-        let overtaken =
-            matches!(open.state, State::Overtaken).then_some("a later command for its object went first");
+        let overtaken = matches!(open.state, State::Overtaken).then_some(OVERTAKEN);
         if let Some(obstacle) = obstacle.or(overtaken) {
             self.answers.push((asker, Answer::Refused(obstacle.into())));
             return None;
@@ -80,10 +84,16 @@ impl<A> Tickets<A> {
                 earlier.state = State::Overtaken;
             }
         }
-        self.confirmations.expect(ticket, &open.command);
-        if open.command.operates() {
-            self.terminations.expect(ticket, &open.command);
+        // A master that cannot select cannot operate, and a selection's answer that is taken amiss moves nothing.
+        let is_lost = |it: &Open<A>| {
+            matches!(it.state, State::Overdue) && it.command.subject() == open.command.subject()
+        };
+        while open.command.selects() == Some(true)
+            && let Some(lost) = self.remove(is_lost)
+        {
+            self.forget(&lost, now);
         }
+        self.confirmations.expect(ticket, &open.command);
         let sent = Open { state: State::Sent(asker), until: now + TO_CONFIRM, ..open };
         Some(self.open.push_mut(sent).command.clone())
     }
@@ -101,7 +111,7 @@ impl<A> Tickets<A> {
         if asdu.is_confirmation() {
             self.confirmations.hear(asdu).into_iter().for_each(|settled| self.confirm(settled, now));
         } else if asdu.cause() == cause::TERMINATION {
-            self.terminations.hear(asdu).into_iter().for_each(|settled| self.terminate(settled));
+            self.terminate(asdu);
         }
     }
 
@@ -114,14 +124,27 @@ impl<A> Tickets<A> {
         }
         if is_running {
             self.open.push(Open { until: now + TO_TERMINATE, ..open });
-        } else {
-            self.terminations.withdraw(ticket, &open.command).into_iter().for_each(|it| self.terminate(it));
         }
     }
 
-    fn terminate(&mut self, Settled { ticket, answer, is_certain }: Settled) {
-        if let Some(open) = self.remove(|it| is_certain && it.ticket == ticket) {
-            self.keep_unless_done(Open { termination: Some(answer), ..open });
+    /// It is the latest confirmed command's, as an RTU need not terminate the earlier ones. Or its confirmation is being held.
+    fn terminate(&mut self, end: Asdu) {
+        let fits = |it: &&Open<A>| {
+            matches!(it.state, State::Sent(_) | State::Confirmed(_))
+                && it.termination.is_none()
+                && it.command.object() == end.object()
+                && it.command.operates()
+                && [0, it.command.originator()].contains(&end.originator())
+                && it.command.subject() == end.subject()
+        };
+        let likeliest = self
+            .open
+            .iter()
+            .filter(fits)
+            .max_by_key(|it| (matches!(it.state, State::Confirmed(_)), it.until));
+        let ticket = likeliest.map(|it| it.ticket);
+        if let Some(open) = self.remove(|it| Some(it.ticket) == ticket) {
+            self.keep_unless_done(Open { termination: Some(end), ..open });
         }
     }
 
@@ -151,16 +174,26 @@ impl<A> Tickets<A> {
                         until: open.until + NEVER - TO_CONFIRM,
                         ..open
                     });
-                    continue;
                 }
                 State::Confirmed(Some(asker)) => self.answers.push((asker, doubt())),
+                State::Overdue => self.forget(&open, now),
                 _ => {}
             }
-            // An answer that was held may have been this command's after all.
-            self.terminations.withdraw(open.ticket, &open.command);
-            for settled in self.confirmations.withdraw(open.ticket, &open.command) {
-                self.confirm(Settled { is_certain: false, ..settled }, now);
-            }
+        }
+    }
+
+    /// The connection to the RTU has ended, and its selections with it.
+    pub fn disconnect(&mut self, now: Instant) {
+        let is_selecting =
+            |it: &&mut Open<A>| matches!(it.state, State::Sent(_)) && it.command.selects() == Some(true);
+        self.open.iter_mut().filter(is_selecting).for_each(|it| it.until = now);
+        self.expire(now);
+    }
+
+    fn forget(&mut self, overdue: &Open<A>, now: Instant) {
+        // An answer that was held may have been this command's after all.
+        for settled in self.confirmations.withdraw(overdue.ticket, &overdue.command) {
+            self.confirm(Settled { is_certain: false, ..settled }, now);
         }
     }
 
@@ -297,6 +330,30 @@ mod tests {
             bay.hear(OPEN, YES);
         }
         assert_eq!(bay.told(), [(1, None), (2, None), (3, None), (4, None), (5, Some(YES))]);
+    }
+
+    #[test]
+    fn a_lost_selection_casts_no_doubt_on_the_next() {
+        for lose in [|bay: &mut Bay| bay.wait(TO_CONFIRM), |bay: &mut Bay| bay.0.disconnect(bay.1)] {
+            let (mut bay, select) = (Bay::new(), OPEN | 0x80);
+            bay.order(1, select);
+            lose(&mut bay);
+            bay.order(2, select);
+            bay.hear(select, YES);
+            assert_eq!(bay.told(), [(1, None), (2, Some(YES))]);
+        }
+    }
+
+    #[test]
+    fn a_command_that_is_never_terminated_keeps_no_termination_from_the_next() {
+        let mut bay = Bay::new();
+        for number in 1..=2 {
+            bay.order(number, OPEN);
+            bay.hear(OPEN, YES);
+            bay.0.finish(number, Ticket([number; 16]));
+        }
+        bay.hear(OPEN, cause::TERMINATION);
+        assert_eq!(bay.told()[2..], [(2, Some(cause::TERMINATION))]);
     }
 
     #[test]

@@ -38,6 +38,14 @@ impl Coverage {
         self.used.extend(Some(era_start(era_of(next))..next).filter(|seqs| !seqs.is_empty()));
     }
 
+    /// The numbers from which an era may have gone on within the span, unknown to the monitor. Only the latest era's end
+    /// `is_known`, if any.
+    pub fn open_ends(&self, is_known: bool) -> impl Iterator<Item = Seq> {
+        let ends = self.used.iter().rev().skip(usize::from(is_known)).map(|used| used.end);
+        let unbegun = (self.used.is_empty() && !is_known).then_some(era_start(0));
+        ends.chain(unbegun).filter(|end| (self.before..self.after.unwrap_or(Seq::MAX)).contains(end))
+    }
+
     /// The `wanted` numbers that may be from within the span, and have no record.
     pub fn lacking(&self, wanted: &Range<Seq>) -> Vec<Range<Seq>> {
         // A step of a wall clock may have turned the ends round, or put batches beyond them.

@@ -30,7 +30,7 @@ pub struct Wanted {
     pub seqs: Range<Seq>,
     /// When they were committed, in Unix microseconds.
     pub walls: Range<u64>,
-    /// Numbers that logs are known to have reached, which the history may not have.
+    /// The numbers that logs have now reached, which the history may not have.
     pub reached: Vec<(StreamId, Seq)>,
 }
 
@@ -80,6 +80,8 @@ pub struct Found {
     pub oldest: Option<u64>,
     /// The numbers that may be wanted and have no record, by their streams' names.
     pub lacking: Vec<(String, Range<Seq>)>,
+    /// The numbers from which it cannot tell whether more batches were committed.
+    pub open_ends: Vec<(String, Seq)>,
     /// Whether anything that it needed failed its checksum.
     pub is_damaged: bool,
 }
@@ -315,9 +317,13 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         for &(stream, next) in &self.wanted.reached {
             self.coverage.entry(stream).or_default().reach(next);
         }
+        self.topology.streams.keys().for_each(|&stream| _ = self.coverage.entry(stream).or_default());
         for (&stream, coverage) in &self.coverage {
             if self.is_named(stream) {
                 let name = self.stream_name(stream);
+                let is_known = !self.topology.streams.contains_key(&stream)
+                    || self.wanted.reached.iter().any(|it| it.0 == stream);
+                self.found.open_ends.extend(coverage.open_ends(is_known).map(|first| (name.clone(), first)));
                 self.found
                     .lacking
                     .extend(coverage.lacking(&self.wanted.seqs).into_iter().map(|seqs| (name.clone(), seqs)));

@@ -93,3 +93,17 @@ fn a_batch_that_was_recorded_with_two_times_is_in_one_of_two_adjoining_exports()
     assert_eq!(search((1, |_| Ok(&file)), &mesh, &Wanted::ALL, |_| Ok(())).unwrap().oldest, Some(101));
     assert_eq!([between(&file, 0..100), between(&file, 100..200)], [(vec![], vec![]), (vec![1], vec![])]);
 }
+
+#[test]
+fn an_export_says_where_an_era_may_have_gone_on_unheard() {
+    let (first, mesh) = (era_start(1), Sample::new().stream("s", &["r"]).mesh());
+    let file = history([(1..3, 100), (first..first + 1, 200)]);
+    let open_ends = |walls, reached: Option<Seq>| {
+        let wanted =
+            Wanted { walls, reached: Vec::from_iter(reached.map(|next| (STREAM, next))), ..Wanted::ALL };
+        let found = search((1, |_| Ok(&file)), &mesh, &wanted, |_| Ok(())).unwrap();
+        Vec::from_iter(found.open_ends.into_iter().map(|(_, first)| first))
+    };
+    assert_eq!([open_ends(0..999, Some(first + 1)), open_ends(300..999, None)], [[3], [first + 1]]);
+    assert!(open_ends(300..999, Some(first + 1)).is_empty() && open_ends(0..50, None).is_empty());
+}

@@ -76,7 +76,9 @@ impl Table {
         let mut rows = Vec::from_iter(records(&text.text, separator).skip_while(|&(number, _)| number <= at));
         let is_a_row = |line: &str| line.split(char::from(separator)).count() >= header.len();
         for (number, row) in [&(at, header.clone())].into_iter().chain(&rows) {
-            if has_open_quote(&text.text, row) || row.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
+            if has_open_quote(&text.text, row, separator)
+                || row.iter().any(|cell| cell.lines().skip(1).any(is_a_row))
+            {
                 return Err(fail(Some(*number), "a quote is not closed, and takes in the next rows".into()));
             } else if row.iter().skip(header.len()).any(|cell| !cell.trim().is_empty()) {
                 let separator = char::from(separator);
@@ -169,11 +171,13 @@ fn heads(heading: &str, column: &str) -> bool {
     letters(heading).trim_end_matches('s') == letters(column).trim_end_matches('s')
 }
 
-/// Whether a cell runs over several lines, and its quote is not closed where it ends. The reader lets that pass.
-fn has_open_quote(text: &str, row: &StringRecord) -> bool {
+/// Whether a cell runs over a line break or a separator, and its quote is not closed where it ends. The reader lets that pass.
+fn has_open_quote(text: &str, row: &StringRecord, separator: u8) -> bool {
     let rest = text.get(row.position().map_or(0, |position| position.byte() as usize)..).unwrap_or(text);
     let is_quoted = |cell: &str| rest.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
-    row.iter().any(|cell| cell.trim_end().contains('\n') && !is_quoted(cell) && !is_quoted(cell.trim_end()))
+    row.iter().any(|cell| {
+        cell.contains(['\n', separator.into()]) && !is_quoted(cell) && !is_quoted(cell.trim_end())
+    })
 }
 
 /// The rows that are not empty, each with its number.

@@ -114,7 +114,7 @@ fn a_sign_in_the_heading_is_the_unit_of_loss() {
 
 #[test]
 fn an_open_quote_is_refused_however_short_the_next_rows_are() {
-    for rest in ["k1,r", "k1,r\nk2,r,\"new\"\n"] {
+    for rest in ["", "k1,r", "k1,r\nk2,r,\"new\"\n"] {
         let refusal = import(NODES, &format!("from,to,note,more\ns,r\nx,r,\"old\n{rest}")).unwrap_err();
         assert!(refusal.starts_with("links:3: a quote is not closed"), "{refusal}");
     }

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 use crate::wait::{Closable, Wait};
 
 type Record = (String, u64, String, u64, u32, Vec<u8>, String, u64, Vec<(String, bool, Option<u64>)>);
-type Reach = (Option<u64>, Vec<(String, u64, u64)>, bool);
+type Reach = (Option<u64>, Vec<(String, u64, u64)>, bool, Vec<(String, u64)>);
 
 pub(crate) fn record(it: BatchRecord) -> Record {
     let receivers = it.receivers.into_iter().map(|it| (it.name, it.addressed, it.received_us)).collect();
@@ -25,7 +25,12 @@ pub(crate) fn record(it: BatchRecord) -> Record {
 }
 
 pub(crate) fn reach(it: HistoryReach) -> Reach {
-    (it.oldest_us, it.lacking.into_iter().map(|it| (it.stream, it.first, it.next)).collect(), it.damaged)
+    (
+        it.oldest_us,
+        it.lacking.into_iter().map(|it| (it.stream, it.first, it.next)).collect(),
+        it.damaged,
+        it.open_ends.into_iter().map(|it| (it.stream, it.first)).collect(),
+    )
 }
 
 #[pyclass(frozen)]

@@ -19,11 +19,21 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     rankcast_service::stop_signal()
 }
 
-/// What a receiver says of itself, now and after each change of the topology.
-pub async fn watch_receiver(receiver: &Endpoint) -> Result<watch::Receiver<Description>> {
+/// A receiver's streams. They count as changed when there is a new one.
+pub async fn watch_receiver(receiver: &Endpoint) -> Result<watch::Receiver<Vec<String>>> {
     let node = Client::connect(receiver).await?.describe().await?;
     ensure!(node.role == "receiver", "{} is a {}, and this needs a receiver", node.node, node.role);
-    Ok(watch_nodes([receiver.clone()], node))
+    let (latest, streams) = watch::channel(node.streams.clone());
+    let mut described = watch_nodes([receiver.clone()], node);
+    tokio::spawn(async move {
+        while described.changed().await.is_ok() {
+            latest.send_if_modified(|streams| {
+                let before = std::mem::replace(streams, described.borrow().streams.clone());
+                streams.iter().any(|stream| !before.contains(stream))
+            });
+        }
+    });
+    Ok(streams)
 }
 
 /// Starts with `first`, and then has the description of whichever node first knew the latest topology.

@@ -47,6 +47,7 @@ pub async fn trace(
             age > TO_HEAR || it.receivers.iter().all(|receiver| receiver.received_us.is_some())
         });
         if is_settled || began.elapsed() > TO_HEAR {
+            let reach = reach.map(|reach| proto::HistoryReach { open_ends: Vec::new(), ..reach });
             return Ok(proto::TraceReply { record, reach });
         }
         tokio::time::sleep(LOOK_AGAIN).await;
@@ -75,7 +76,7 @@ pub fn audit(
         .boxed()
 }
 
-/// The number after each stream's newest, as each of its sources and keepers has last told it.
+/// The number after each stream's newest, as each of its sources and keepers has just told it.
 async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
     let status: rankcast_protocol::status::Status = serde_json::from_str(&crate::calls::status(node).await?)
         .map_err(|error| Status::internal(error.to_string()))?;
@@ -84,7 +85,11 @@ async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
         status
             .nodes
             .iter()
-            .filter(|node| matches!(node.role, Role::Source | Role::Keeper))
+            .filter(|node| {
+                node.heard_ms_ago.is_some()
+                    && !node.unheard
+                    && matches!(node.role, Role::Source | Role::Keeper)
+            })
             .flat_map(|node| &node.streams),
     );
     Ok(standings
@@ -129,7 +134,14 @@ async fn search(
         first: seqs.start,
         next: seqs.end,
     });
-    Ok(proto::HistoryReach { oldest_us: found.oldest, lacking: lacking.collect(), damaged: found.is_damaged })
+    let open_ends =
+        found.open_ends.into_iter().map(|(stream, first)| history_reach::OpenEnd { stream, first }).collect();
+    Ok(proto::HistoryReach {
+        open_ends,
+        oldest_us: found.oldest,
+        lacking: lacking.collect(),
+        damaged: found.is_damaged,
+    })
 }
 
 /// Oldest first. Once open, they can be read even if the monitor removes them.

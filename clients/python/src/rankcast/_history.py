@@ -8,7 +8,7 @@ from . import _native
 from ._waiting import wait
 
 RawRecord: TypeAlias = tuple[str, int, str, int, int, bytes, str, int, list[tuple[str, bool, int | None]]]
-RawReach: TypeAlias = tuple[int | None, list[tuple[str, int, int]], bool]
+RawReach: TypeAlias = tuple[int | None, list[tuple[str, int, int]], bool, list[tuple[str, int]]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,8 +35,10 @@ class Reach:
     oldest: float | None
     """When its oldest batch was committed."""
     lacking: tuple[tuple[str, range], ...]
-    """The numbers between those that were found, each with its stream."""
+    """The numbers that have no record and may be among those asked for, each with its stream."""
     damaged: bool
+    open_ends: tuple[tuple[str, int], ...] = ()
+    """The numbers from which the monitor cannot tell whether more were committed, each with its stream."""
 
 
 class Audit:
@@ -63,9 +65,12 @@ def to_record(raw: RawRecord) -> BatchRecord:
 
 
 def to_reach(raw: RawReach) -> Reach:
-    oldest, lacking, damaged = raw
+    oldest, lacking, damaged, open_ends = raw
     return Reach(
-        _seconds(oldest), tuple((stream, range(first, end)) for stream, first, end in lacking), damaged
+        _seconds(oldest),
+        tuple((stream, range(first, end)) for stream, first, end in lacking),
+        damaged,
+        tuple(open_ends),
     )
 
 

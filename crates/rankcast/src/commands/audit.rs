@@ -111,6 +111,12 @@ pub fn run(args: Args) -> Result<()> {
             it.next - 1
         );
     }
+    for it in &reach.open_ends {
+        eprintln!(
+            "It has no record of {}/{} or the numbers after it, and cannot tell whether they were used: it does not hear that log, or the log was restarted there.",
+            it.stream, it.first
+        );
+    }
     ensure!(!reach.damaged, "the export may be incomplete");
     Ok(())
 }

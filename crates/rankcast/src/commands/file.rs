@@ -1,7 +1,7 @@
 //! `rankcast file`
 
 use std::{
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rankcast_client::{Event, Kind, Publisher, Start, Subscriber, Unconfirmed, Wait, clock};
 use rankcast_files::{CONSUMER, Inbox, Outgoing, Piece};
+use rankcast_gateway::rtu::is_replaced;
 use tokio::{task::spawn_blocking, time::interval};
 use tracing::warn;
 
@@ -112,26 +113,27 @@ async fn send(args: Send) -> Result<()> {
 async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
     let cannot_write = || format!("cannot write in {}", folder.display());
     let receivers = tls.endpoints(&receiver, &[])?;
-    let mut described = connector::watch_receiver(&receivers[0]).await?;
+    let mut streams = connector::watch_receiver(&receivers[0]).await?;
     let mut inbox = Inbox::open(&folder).with_context(cannot_write)?;
     let subscribe = |streams: &[String]| {
         Subscriber::new(receivers.clone(), streams.iter().cloned().map(Start::Oldest)).named(CONSUMER)
     };
-    let mut streams = described.borrow().streams.clone();
-    let mut subscriber = subscribe(&streams);
+    let mut subscriber = subscribe(&streams.borrow());
     let (mut stop, mut syncs) = (std::pin::pin!(connector::stop_signal()?), interval(SYNC_EVERY));
-    let mut is_stopped = false;
+    let (mut is_stopped, has_terminal) = (false, io::stdout().is_terminal());
     while !is_stopped {
         let mut has_new_stream = false;
         let event = tokio::select! {
             () = &mut stop => { is_stopped = true; None }
             _ = syncs.tick() => None,
-            Ok(()) = described.changed() => {
-                let before = std::mem::replace(&mut streams, described.borrow().streams.clone());
-                has_new_stream = streams.iter().any(|stream| !before.contains(stream));
-                None
-            }
-            event = subscriber.next() => Some(event?),
+            Ok(()) = streams.changed() => { has_new_stream = true; None }
+            event = subscriber.next() => match event {
+                Err(_) if is_replaced(&mut streams).await => {
+                    subscriber = subscribe(&streams.borrow());
+                    continue;
+                }
+                event => Some(event?),
+            },
         };
         // Unless a file's end is on the receiver's disk, a crash could put that file back over a later one.
         let mut must_flush = is_stopped || has_new_stream;
@@ -149,7 +151,9 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
                 let Some(verdict) = taken.0.with_context(cannot_write)? else { continue };
                 batch.set_taken(verdict.is_ok());
                 match &verdict {
-                    Ok(()) => writeln!(io::stdout(), "{}", path.display())?,
+                    // A terminal that has closed ends it no more than its SIGHUP does.
+                    Ok(()) => writeln!(io::stdout(), "{}", path.display())
+                        .or_else(|error| if has_terminal { Ok(()) } else { Err(error) })?,
                     Err(why) => warn!("{} is left as it was: {why}", path.display()),
                 }
                 let reply =
@@ -175,7 +179,7 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
             _ = subscriber.flush().await.inspect_err(|why| warn!("the next start may repeat files: {why}"));
         }
         if has_new_stream {
-            subscriber = subscribe(&streams);
+            subscriber = subscribe(&streams.borrow());
         }
     }
     Ok(())

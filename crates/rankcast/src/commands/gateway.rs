@@ -51,8 +51,8 @@ pub fn run(Args::Iec104(args): Args) -> Result<()> {
                 master::run(nodes, source, &address, &text::read(&stations)?, args.valid_for).await
             }
             (_, address) => {
-                let described = connector::watch_receiver(&nodes[0]).await?;
-                rtu::run(nodes.remove(0), described, &address.expect("one side is required")).await
+                let streams = connector::watch_receiver(&nodes[0]).await?;
+                rtu::run(nodes.remove(0), streams, &address.expect("one side is required")).await
             }
         }
     };

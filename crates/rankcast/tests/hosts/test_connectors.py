@@ -1,6 +1,7 @@
 """The gateways, `file` and the history, through bursts, switchovers, signals and changes."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -10,6 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from grid import RANKCAST, eventually
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
 
@@ -157,6 +159,32 @@ def test_commands_that_await_terminations_hold_up_no_new_one(grid):
     assert min(seconds[-8:]) < max(1, 3 * statistics.median(seconds[:32]))
 
 
+def test_an_earlier_command_does_not_follow_another_gateways_later_one(grid):
+    plant = Plant(grid)
+    grid.edit("rate = 2000", "rate = 20")
+    grid.ok("topology", "apply", "--yes", "--all")
+    plant.gateways.pop("master").kill()
+
+    def master_at(port):
+        flags = SIDES["master"].replace("2404", str(port)).split()
+        gateway = grid.process(
+            [RANKCAST, "gateway", "iec104", *flags, "--valid-for", "20s"], stderr=subprocess.PIPE
+        )
+        assert b"listening" in gateway.stderr.readline()
+        master = BareMaster(port)
+        eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+        return master
+
+    busy, idle = master_at(2406), master_at(2407)
+    for value in range(1, 101):
+        busy.send(value)
+    time.sleep(3)
+    assert idle.set(200) == CONFIRMED
+    for _ in range(100):
+        busy.answer()
+    assert plant.operated[-1] == 200
+
+
 def test_a_stations_receiver_may_be_written_in_any_case(grid):
     plant = Plant(grid)
     grid.edit("receiver-1", "Receiver-1", "stations.csv")
@@ -191,18 +219,22 @@ def test_connectors_outlive_a_hangup(grid):
     # A runner under `nohup` would hand its own indifference on.
     grid.stack.callback(signal.signal, signal.SIGHUP, signal.signal(signal.SIGHUP, signal.SIG_DFL))
     plant, master = working_plant(grid)
-    connectors = [grid.process(RECEIVE), *plant.gateways.values()]
+    terminal, output = os.openpty()
+    connectors = [grid.process(RECEIVE, stdout=output), *plant.gateways.values()]
     assert send(grid, "before").returncode == 0
+    os.close(terminal)
     for connector in connectors:
         connector.send_signal(signal.SIGHUP)
     eventually("a confirmation", lambda: master.set(1) == CONFIRMED)
     assert send(grid, "after").returncode == 0
 
 
-def test_connectors_read_a_stream_that_is_added_while_they_run(grid):
+@pytest.mark.parametrize("takes", [["north", "south"], ["south"]])
+def test_connectors_read_a_stream_that_is_added_while_they_run(grid, takes):
     plant, _ = working_plant(grid)
     grid.process(RECEIVE)
     assert send(grid, "before").returncode == 0
+    grid.edit('name = "receiver-1"\n', f'name = "receiver-1"\ntakes = {takes}\n')
     new = ["source-2", "keeper-4", "keeper-5", "keeper-6"]
     with (grid / "topology.toml").open("a") as file:
         file.write(f'\n[[stream]]\nname = "south"\nsources = {new[:1]}\nkeepers = {new[1:]}\nrate = 100\n')

@@ -64,8 +64,8 @@ class Plant:
 class BareMaster:
     """Unlike `c104`, it tells a negative confirmation from none."""
 
-    def __init__(self):
-        self.socket, self.sent, self.received = socket.create_connection(("127.0.0.1", 2404), 30), 0, 0
+    def __init__(self, port=2404):
+        self.socket, self.sent, self.received = socket.create_connection(("127.0.0.1", port), 30), 0, 0
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
         self.socket.sendall(b"\x68\x04\x07\0\0\0")

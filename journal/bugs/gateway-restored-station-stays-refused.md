@@ -1,0 +1,13 @@
+# A station that is put back stays refused
+
+Found by a tester (a model) of the connectors' fixes, on real processes.
+
+**How it showed.** Its commands were refused until the gateway restarted.
+
+**Cause.** A source that was cut off called the receiver unknown, and nothing asked again before the next version. That check was part of [my fix](gateway-removed-station-fails-others.md).
+
+**Fix.** Receivers that count as gone are asked about each second.
+
+**Cost.** A call a second for each such receiver.
+
+**Test.** The tester's script alone.
