@@ -6,7 +6,7 @@
 
 **Cause.** A keeper told nobody of its log until its run had synced a state, so "has not said" passed for "has nothing". One whose first sync failed did not even load.
 
-**Fix.** A keeper tells the state that it loaded, with no vote. The writer opens an era only on all that any keeper heard since the order knows to be committed, and spares that an order names copy that first. The command refuses while a running keeper is loading, or holds more than the era could get, and says whether a quorum of disks is unaccounted for.
+**Fix.** A keeper tells the state that it loaded, with no vote. The writer opens an era only on all that any keeper heard since the order knows to be committed, and spares that an order names copy that first. The command refuses while a running keeper is loading, or holds more than the era could get, and says whether a quorum of disks is unaccounted for. A damaged entry at the only survivor now costs that entry alone. Damage in the last segment of a keeper that then restarts still ends its log there.
 
 **Tests.** `log/tests/sim/ordering.rs`, and in `cli/orders.rs` `no_order_gives_up_what_a_running_keeper_holds` and `an_order_says_whether_acknowledged_batches_are_at_risk`.
 

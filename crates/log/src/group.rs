@@ -65,20 +65,23 @@ pub fn status(heard: &BTreeMap<NodeId, Vote>) -> LogStatus {
     }
 }
 
-/// The worst that any link between a stream's sources and keepers declares.
+/// The worst that the links to a neighbour declare.
+#[derive(Clone, Copy, Default)]
 struct WorstLink {
     bits_a_second: Option<u64>,
     loss: f64,
 }
 
 impl WorstLink {
-    fn of(mesh: &Mesh, stream: &Stream) -> Self {
-        let far = stream.sources.iter().flat_map(|&source| mesh.neighbours(source));
-        let links = far.filter(|far| far.role == Role::Keeper).map(|far| &mesh.links[&far.link]);
-        Self {
-            bits_a_second: links.clone().flat_map(|link| &link.ends).filter_map(|end| end.capacity).min(),
-            loss: links.map(|link| f64::from(link.loss)).fold(0.0, f64::max),
+    fn of_neighbours(mesh: &Mesh, node: NodeId) -> BTreeMap<NodeId, Self> {
+        let mut all = BTreeMap::<_, Self>::new();
+        for far in mesh.neighbours(node) {
+            let (worst, link) = (all.entry(far.node).or_default(), &mesh.links[&far.link]);
+            worst.bits_a_second =
+                link.ends.iter().filter_map(|end| end.capacity).chain(worst.bits_a_second).min();
+            worst.loss = worst.loss.max(link.loss.into());
         }
+        all
     }
 }
 
@@ -101,7 +104,7 @@ pub struct Group {
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
     alarmed: BTreeMap<&'static str, Time>,
-    worst: WorstLink,
+    worst: BTreeMap<NodeId, WorstLink>,
 }
 
 impl Group {
@@ -116,7 +119,7 @@ impl Group {
             me,
             id,
             members: mesh.keepers_and_spares(id).collect(),
-            worst: WorstLink::of(&mesh, &stream),
+            worst: WorstLink::of_neighbours(&mesh, me),
             stream,
             mesh,
             sightings: Sightings::default(),
@@ -133,7 +136,7 @@ impl Group {
         if let Some(stream) = mesh.streams.get(&self.id) {
             self.members = mesh.keepers_and_spares(self.id).collect();
             self.stream = stream.clone();
-            self.worst = WorstLink::of(&mesh, stream);
+            self.worst = WorstLink::of_neighbours(&mesh, self.me);
             self.mesh = mesh;
             self.set_key(self.key);
             self.sightings.keep_only(&self.members);
@@ -212,9 +215,10 @@ impl Group {
         self.peers().map(|keeper| self.round_trip(keeper)).max().unwrap_or_default()
     }
 
-    /// How long so many bytes take on the narrowest link between a source and a keeper.
-    pub fn slowest_crossing(&self, bytes: u64) -> Duration {
-        Duration::from_micros(self.worst.bits_a_second.map_or(0, |bits| bytes * 8_000_000 / bits.max(1)))
+    /// How long so many bytes take on the narrowest link to any of these members.
+    pub fn slowest_crossing(&self, bytes: u64, members: &[NodeId]) -> Duration {
+        let narrowest = members.iter().filter_map(|member| self.worst.get(member)?.bits_a_second).min();
+        Duration::from_micros(narrowest.map_or(0, |bits| bytes * 8_000_000 / bits.max(1)))
     }
 
     /// Whether a standby replaces a failed writer by itself.
@@ -222,15 +226,17 @@ impl Group {
         self.mesh.extensions.failover == Failover::Auto && self.stream.sources.len() > 1
     }
 
-    pub fn keep_alive_gap(&self) -> Duration {
-        KEEP_ALIVE.max(self.slowest_crossing(KEEP_ALIVE_SPACING_BYTES))
+    /// The time between keep-alives on the link to a member.
+    pub fn keep_alive_gap(&self, member: NodeId) -> Duration {
+        KEEP_ALIVE.max(self.slowest_crossing(KEEP_ALIVE_SPACING_BYTES, &[member]))
     }
 
     /// The silence after which a keeper takes a source for failed: three keep-alives, one more for each 5% of loss, and a
     /// round trip for jitter.
     pub fn failure_timeout(&self, source: Option<NodeId>) -> Duration {
-        let missed = 3 + (self.worst.loss * 20.0) as u32;
-        missed * self.keep_alive_gap() + source.map_or(Duration::ZERO, |source| self.round_trip(source))
+        let Some(source) = source else { return 3 * KEEP_ALIVE };
+        let missed = 3 + self.worst.get(&source).map_or(0, |worst| (worst.loss * 20.0) as u32);
+        missed * self.keep_alive_gap(source) + self.round_trip(source)
     }
 
     /// A message's sender, the message, and the bytes after it.

@@ -15,11 +15,15 @@ pub struct Reached {
     pub next: Seq,
     /// Its key has been revoked, so a thief may have signed it.
     pub revoked: bool,
+    /// It comes from a disk, which may have been put back with the log's.
+    pub is_recalled: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct EarlierWriters {
     reached: (Epoch, Seq),
+    /// The same, by heartbeats from disks.
+    recalled: (Epoch, Seq),
     /// The epoch of this run's last heartbeat, and its least serial in that.
     own: (Option<Epoch>, u64),
     forgeries: Forgeries,
@@ -41,13 +45,17 @@ impl EarlierWriters {
         routes: &Routes,
         out: &mut Outbox,
     ) -> Option<Reached> {
-        let HeadMessage::Beat { head, .. } = decode(bytes)? else { return None };
+        let (head, is_recalled, reached) = match decode(bytes)? {
+            HeadMessage::Beat { head, .. } => (head, false, &mut self.reached),
+            HeadMessage::Recalled(head) => (head, true, &mut self.recalled),
+            _ => return None,
+        };
         let claimed = head.peek().ok()?;
         let (epoch, next) = (claimed.clock?.epoch, claimed.extent.next);
         // Keepers that were put back grant the same epochs again.
         let is_from_before = self.own.0 == writes && (1..self.own.1).contains(&claimed.serial);
         let is_own = Some(epoch) == writes && claimed.signer == routes.node && !is_from_before;
-        if is_own || (epoch <= self.reached.0 && next <= self.reached.1) {
+        if is_own || (epoch <= reached.0 && next <= reached.1) {
             return None;
         }
         let former = |_| Head::verify_former(&head, &routes.mesh, routes.stream);
@@ -60,8 +68,8 @@ impl EarlierWriters {
         if revoked {
             self.forgeries.charge(link, out.now);
         } else {
-            self.reached = (self.reached.0.max(epoch), self.reached.1.max(next));
+            *reached = (reached.0.max(epoch), reached.1.max(next));
         }
-        Some(Reached { epoch, next, revoked })
+        Some(Reached { epoch, next, revoked, is_recalled })
     }
 }

@@ -84,7 +84,7 @@ impl Replica {
                 self.store.archive_up_to(last_due);
                 // Only the archive can do without one entry, and an idle stream may be long in moving it there.
                 if self.catch_up.has_damage_in(self.store.index().base().at.index + 1..last_due + 1) {
-                    self.store.end_segment();
+                    self.store.archive_damage(last_due);
                 }
                 self.retention.note_room(self.store.bytes() < bound / 2, now);
             }
@@ -145,7 +145,7 @@ impl Replica {
     }
 
     /// Whether the keepers that pass `test` are a majority, under the best charter that it has heard of.
-    fn is_majority(&self, group: &Group, test: impl Fn(NodeId) -> bool) -> bool {
+    pub fn is_majority(&self, group: &Group, test: impl Fn(NodeId) -> bool) -> bool {
         group.majority(self.peers.values().map(|peer| &peer.vote).chain([&self.vote()])).passes(test)
     }
 

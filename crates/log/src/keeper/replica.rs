@@ -6,7 +6,9 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::{NodeId, Tagged};
-use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk};
+use rankcast_wire::{
+    Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk, era_of, era_start,
+};
 
 use super::{
     Served, catch_up::CatchUp, expiry::Retention, fencing::Fencing, holdings::Stock, probe::Probe,
@@ -60,6 +62,8 @@ pub struct Replica {
     /// Its entries after `commit` are of a history that has lost to another.
     forked: bool,
     pub retention: Retention,
+    /// It knew all below this number to be committed, until a later era replaced its entries.
+    abandoned: Option<Seq>,
     pub stock: Stock,
     pub refill: Refill,
 }
@@ -90,6 +94,7 @@ impl Replica {
             marked: Default::default(),
             forked: false,
             retention,
+            abandoned: None,
             stock: Stock::new(now),
             refill: Refill::default(),
         }
@@ -314,6 +319,9 @@ impl Replica {
             group.alarm("log_diverged", detail, out);
             return false;
         }
+        if entry.at.index <= self.commit {
+            self.note_abandoned();
+        }
         out.count(Counter::Handled, step.receipts.len() as u64);
         self.commit = self.commit.min(entry.at.index - 1);
         if let Body::Flight(signed) = &entry.body {
@@ -321,6 +329,29 @@ impl Replica {
         }
         self.store.put(entry, step, frame);
         true
+    }
+
+    /// To be called before committed entries are replaced.
+    pub fn note_abandoned(&mut self) {
+        self.abandoned = self.abandoned.max(Some(self.store.index().at(self.commit).1));
+    }
+
+    /// Tells operators which acknowledged batches an order has given up. Whoever gave it beyond a split cannot know.
+    fn report_abandoned(&mut self, group: &mut Group, out: &mut Outbox) {
+        let committed = self.store.index().at(self.commit).1;
+        let Some(next) = self.abandoned.take_if(|next| *next <= committed) else { return };
+        if let Some(void) =
+            self.store.index().voids(committed).into_iter().find(|void| void.start < next && next < void.end)
+            && let first = void.start.max(era_start(era_of(next)))
+            && first < next
+        {
+            let detail = format!(
+                "a restart of the log has given up batches {first} to {}, which this keeper knew to be committed. Some \
+                 receivers may have had them, and others never will",
+                next - 1
+            );
+            group.alarm("log_cut", detail, out);
+        }
     }
 
     pub fn disk(&mut self, done: disk::Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
@@ -387,6 +418,7 @@ impl Replica {
         self.expire(group, out);
         self.reads.endorsing.beat(group, out);
         self.give_up_damage(group, out);
+        self.report_abandoned(group, out);
         self.drop_damaged_end(group, out);
         self.review(group, out);
         self.explain_absence(group, out);

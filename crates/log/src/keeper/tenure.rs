@@ -22,6 +22,8 @@ use crate::{
 
 /// How long a keeper may go without a seat before operators hear of it.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// With [`SILENCE`], the time after which a writer takes a silent keeper's seat.
+const CUT_OFF: Duration = Duration::from_secs(2);
 /// Ids fit a JSON number. The two lowest stand for disks and runs from before ids.
 const IDS: std::ops::Range<u64> = 2..1 << 53;
 
@@ -42,6 +44,10 @@ pub struct Tenure {
     standing: Standing,
     /// Its disk id is new, and it has yet to count.
     is_refilling: bool,
+    /// When it last heard a writer or a majority.
+    in_touch: Time,
+    /// That was so long ago, at its last review, that it may have lost its seat unawares.
+    is_cut_off: bool,
     /// What it had heard at its last review.
     pub roll: Arc<Roll>,
 }
@@ -60,6 +66,8 @@ impl Tenure {
             doubt: None,
             standing: Standing::Outside(out.now),
             is_refilling: disk.is_none(),
+            in_touch: out.now,
+            is_cut_off: false,
             roll: Arc::default(),
         }
     }
@@ -138,6 +146,7 @@ impl Replica {
         let charter = self.store.index().charter(self.commit);
         let is_seated =
             charter.is_some_and(|it| it.lists().all(|seats| seats.holds(group.me, self.tenure.run)));
+        let is_seated = is_seated && !self.tenure.is_cut_off;
         match (is_seated, self.tenure.standing) {
             (true, Standing::Outside(_) | Standing::Backed) => self.stand(Standing::Seated, group, out),
             (false, Standing::Seated) => self.stand(Standing::Outside(out.now), group, out),
@@ -148,6 +157,13 @@ impl Replica {
     /// Takes stock of the other keepers.
     pub fn review(&mut self, group: &mut Group, out: &mut Outbox) {
         self.peers.retain(|peer, _| group.members.contains(peer));
+        let is_heard = |keeper| {
+            keeper == group.me || self.peers.get(&keeper).is_some_and(|it| out.now.since(it.heard) < SILENCE)
+        };
+        if self.fencing.has_writer(out.now) || self.is_majority(group, is_heard) {
+            self.tenure.in_touch = out.now;
+        }
+        self.tenure.is_cut_off = out.now.since(self.tenure.in_touch) >= CUT_OFF;
         let votes = self.votes(group, out.now);
         self.tenure.roll = group.roll(&votes).into();
         let is_needed = match self.tenure.roll.decide(&votes) {

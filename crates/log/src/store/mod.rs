@@ -360,11 +360,6 @@ impl Store {
         self.active.iter_mut().for_each(|active| active.limit = 0);
     }
 
-    /// Has the next group begin a segment, whose checkpoint lists every entry so far.
-    pub fn end_segment(&mut self) {
-        self.active.iter_mut().for_each(|active| active.limit = active.limit.min(active.len));
-    }
-
     /// Goes on from `base`. Of its own entries, only the batches from `floor` up to the entry `commit` stay.
     pub fn reset(
         &mut self,

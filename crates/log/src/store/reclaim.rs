@@ -26,6 +26,14 @@ impl Store {
         self.expire(index.min(self.listed).min(self.synced_listed));
     }
 
+    /// The same for damaged entries, which cannot wait for a segment to fill. A later call finds them in a checkpoint.
+    pub fn archive_damage(&mut self, index: u64) {
+        match &mut self.active {
+            Some(active) if self.listed < index => active.limit = active.limit.min(active.len),
+            _ => self.archive_up_to(index),
+        }
+    }
+
     /// Takes the entries up to `index` out of the index. Their segments may go after the next checkpoint.
     pub(super) fn expire(&mut self, index: u64) {
         for (at, slot) in self.index.after(0).take_while(|(at, _)| at.index <= index) {

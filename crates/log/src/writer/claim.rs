@@ -315,6 +315,7 @@ impl Writer {
             && (now >= self.candidacy.until || !outbid)
             && !self.high_water.is_awaited(now)
             && self.candidacy.waits_until.is_none()
+            && self.lacks_witness(now).is_none()
             && self.outdated().is_none()
             && self.reports.present(now, |_, report| report.quiet || !defers)
     }

@@ -1,14 +1,20 @@
 //! The wait for witnesses on keepers that have all just started, and whose disks may have been put back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use rankcast_topology::{Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Format, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
-use crate::{epoch::era, group::SILENCE};
+use crate::{
+    epoch::{era, era_floor},
+    group::SILENCE,
+};
 
-/// How long after its start a source waits at most, since no dead node may halt a stream. A running node's link
+/// How long after its start, or its first way to a relay, a source waits at most, since no dead node may halt a stream. A running node's link
 /// is up well within this, even if it is long and a handshake is lost.
 pub const WITNESS_TIME: Duration = Duration::from_secs(3);
 /// A relay that has just started needs a knock and a handshake, which take two round trips, before it is told anything.
@@ -21,6 +27,15 @@ pub struct ColdStart {
     further: Duration,
     /// No writer's heartbeat has come yet.
     mesh_is_silent: bool,
+    /// Whether it waits until it or a keeper has a link to a relay, and when one first had.
+    needs_relay: bool,
+    linked: Option<Time>,
+}
+
+impl ColdStart {
+    pub fn note_relay(&mut self, is_linked: bool, now: Time) {
+        self.linked = self.linked.or(is_linked.then_some(now));
+    }
 }
 
 impl Writer {
@@ -28,7 +43,12 @@ impl Writer {
     /// [`Writer::witness`], and calls [`Writer::heard_heartbeat`].
     pub fn with_far_witnesses(mut self) -> Self {
         let further = CROSSINGS * depth(&self.group.mesh, self.group.me, self.group.id);
-        self.candidacy.cold_start = ColdStart { further, mesh_is_silent: true };
+        let nodes = self.group.members.iter().chain([&self.group.me]);
+        let relays =
+            nodes.flat_map(|&node| self.group.mesh.neighbours(node)).filter(|far| far.role == Role::Relay);
+        // No one dead node may halt a stream.
+        let needs_relay = BTreeSet::from_iter(relays.map(|far| far.node)).len() > 1;
+        self.candidacy.cold_start = ColdStart { further, mesh_is_silent: true, needs_relay, linked: None };
         self
     }
 
@@ -54,10 +74,31 @@ impl Writer {
             .then_some(until)
     }
 
+    /// Whether this run has claimed nothing, and most keepers have heard no writer since they started.
+    fn is_cold(&self, now: Time) -> bool {
+        self.candidacy.claimed == 0 && self.reports.present(now, |_, report| report.echo.is_none())
+    }
+
+    /// Whether it would go on with a log that only the mesh can vouch for. An order begins new numbers.
+    fn needs_witness(&self, now: Time) -> bool {
+        self.candidacy.cold_start.needs_relay
+            && self.group.mesh.format >= Format::Six
+            && self.reports.opening.is_some_and(|epoch| epoch > era_floor(self.group.stream.era))
+            && self.is_cold(now)
+    }
+
+    /// Why it claims nothing, if no witness can have been heard.
+    pub(super) fn lacks_witness(&self, now: Time) -> Option<String> {
+        (self.candidacy.cold_start.linked.is_none() && self.needs_witness(now)).then(|| {
+            "the keepers have restarted, and no relay is in reach to show whether their disks have gone back in time. \
+             Start a relay or mend its links, or else run `rankcast log restart`".into()
+        })
+    }
+
     fn awaits_relays(&self, now: Time) -> Option<Time> {
-        let is_cold = || self.reports.present(now, |_, report| report.echo.is_none());
-        let latest = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())? + WITNESS_TIME;
-        let ColdStart { further, mesh_is_silent } = self.candidacy.cold_start;
+        let ColdStart { further, mesh_is_silent, linked, .. } = self.candidacy.cold_start;
+        let started = self.started.filter(|_| self.is_cold(now))?;
+        let latest = linked.filter(|_| self.needs_witness(now)).unwrap_or(started) + WITNESS_TIME;
         let is_unwitnessed = mesh_is_silent && self.reports.committed(now).index > 0;
         let heard_at =
             if is_unwitnessed { latest } else { self.group.relays_heard_at().min(latest) + further };

@@ -24,6 +24,8 @@ const RELAPSE: Duration = Duration::from_secs(30);
 const MAX_DOUBLINGS: u32 = 4;
 /// The first such wait. It lets a writer stall for two timeouts, however long before that its last keep-alive left.
 const BACK_OFF: Duration = KEEP_ALIVE.saturating_mul(4);
+/// The longest, with which a dead writer is still replaced within a second.
+const MOST_BACK_OFF: Duration = BACK_OFF.saturating_mul(2);
 
 /// Marks stand in for keep-alives for this long at most. Only a keep-alive takes back a writer's word that it is unfit.
 const LONGEST_STAND_IN: Duration = KEEP_ALIVE.saturating_mul(10);
@@ -54,6 +56,8 @@ enum Standby {
 pub struct Failover {
     standby: Standby,
     next_keep_alive: Option<Time>,
+    /// How many times keep-alives have left.
+    rounds: u64,
     /// When the last keep-alive left, if it said that the writer is fit.
     said_fit: Option<Time>,
     /// When this run was last deposed, and how many times in a row before that.
@@ -99,7 +103,8 @@ impl Writer {
             (self.failover.next_keep_alive, self.failover.said_fit) = (None, None);
             return;
         }
-        let gap = self.group.keep_alive_gap();
+        let gap =
+            self.group.peers().map(|keeper| self.group.keep_alive_gap(keeper)).min().unwrap_or(KEEP_ALIVE);
         if let (Some(said), Some(marked)) =
             (self.failover.said_fit, self.lead().and_then(|lead| lead.pipeline.hurried_to_all))
             && Some(marked + gap) > self.failover.next_keep_alive
@@ -115,7 +120,13 @@ impl Writer {
             let epoch = self.candidacy.claimed;
             let message =
                 Message::KeepAlive { epoch, is_fit, stands_in_for: Tail(self.failback.home(epoch)) };
-            self.group.peers().for_each(|keeper| self.group.hurry(keeper, &message, out));
+            // A narrow link gets only some of them.
+            let (round, period) = (self.failover.rounds, |keeper| {
+                self.group.keep_alive_gap(keeper).div_duration_f64(gap) as u64
+            });
+            let due = self.group.peers().filter(|&keeper| round.is_multiple_of(period(keeper)));
+            due.for_each(|keeper| self.group.hurry(keeper, &message, out));
+            self.failover.rounds += 1;
         }
     }
 
@@ -124,7 +135,10 @@ impl Writer {
         let confirmed = self.lead().and_then(|lead| lead.pipeline.confirmed);
         let patience = self.lead().map_or(SILENCE, |lead| lead.pipeline.patience())
             + 3 * self.group.longest_round_trip()
-            + self.group.slowest_crossing(MOST_AHEAD_BYTES);
+            + self.group.slowest_crossing(
+                MOST_AHEAD_BYTES,
+                self.lead().map_or(&self.group.stream.keepers, |lead| &lead.pipeline.audience),
+            );
         now.since(confirmed.unwrap_or(self.candidacy.claimed_at)) < patience
             && !self.belonging.lacks_own_relay(now)
     }
@@ -168,7 +182,7 @@ impl Writer {
         let ahead = standbys.take_while(|&&source| source != self.group.me).count() as u32;
         let is_cold = replaces == era_floor(self.group.stream.era)
             || self.reports.present(now, |_, report| report.echo.is_none());
-        let back_off = BACK_OFF * ((1 << self.failover.relapses(now).unwrap_or(0)) - 1);
+        let back_off = (BACK_OFF * ((1 << self.failover.relapses(now).unwrap_or(0)) - 1)).min(MOST_BACK_OFF);
         ahead * (KEEP_ALIVE + self.group.longest_round_trip()) + u32::from(is_cold) * FIRST_TURN + back_off
     }
 }

@@ -430,3 +430,26 @@ fn a_nearly_empty_disk_keeps_due_batches_though_it_is_small_beside_the_declared_
     KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(200_000_000));
     check_keep_all(world, load);
 }
+
+#[test]
+fn an_order_gives_up_only_the_batch_that_is_damaged_at_the_one_survivor() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    load.run(1000, world);
+    world.run(ms(100));
+    let seq = world.extent(SOURCE).unwrap().next;
+    let publish = Publish { payload: vec![7; 4000].into(), ..publish("marked", 1) };
+    world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+    load.run(1000, world);
+    world.run(ms(100));
+    let next = world.extent(SOURCE).unwrap().next;
+    [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.wipe(host));
+    damage_marked(world, &[KEEPER], seq);
+    KEEPERS.into_iter().for_each(|host| world.start(host));
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    load.run(5000, world);
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, next);
+    assert_eq!(world.writer(SOURCE).unwrap().lost(), Vec::from_iter(Some(seq..seq + 1)));
+    load.finish(world);
+    check_converged(world, SOURCE);
+}

@@ -230,3 +230,41 @@ fn a_writer_that_restarts_on_slow_disks_opens_its_first_epoch_and_is_not_deposed
         assert!(world.checker.released.len() > before);
     }
 }
+
+#[test]
+fn a_narrow_link_that_a_quorum_can_do_without_slows_no_failover() {
+    for source in [SOURCE, STANDBY] {
+        let (world, load) = &mut automatic(3);
+        let ends = [source, KEEPER].map(|host| world.hosts[host].node);
+        world.amend(|topology| {
+            let link =
+                topology.links.values_mut().find(|link| link.ends.iter().all(|end| ends.contains(&end.node)));
+            link.unwrap().ends.iter_mut().for_each(|end| end.capacity = Some(64_000));
+        });
+        load.run(3000, world);
+        world.kill(SOURCE);
+        load.run(200, world);
+        assert!(epoch(world, STANDBY).is_some());
+    }
+}
+
+#[test]
+fn a_dead_writer_is_replaced_within_a_second_however_often_the_stream_has_moved() {
+    let (world, load) = &mut automatic(3);
+    for source in [STANDBY, SOURCE].repeat(5) {
+        world.call(source, |ticket| Request::Takeover { ticket });
+        load.run(2000, world);
+    }
+    world.kill(SOURCE);
+    load.run(700, world);
+    assert!(epoch(world, STANDBY).is_some());
+}
+
+#[test]
+#[should_panic(expected = "known bug: a writer that only stalled is deposed")]
+fn a_writer_that_has_no_processor_for_a_quarter_of_a_second_stays_the_writer() {
+    let (world, load) = &mut automatic(3);
+    world.hosts[SOURCE].paused_until = world.now + ms(250);
+    load.run(1000, world);
+    assert!(world.takeovers.is_empty(), "known bug: a writer that only stalled is deposed");
+}

@@ -166,9 +166,7 @@ fn a_segment_that_ends_in_the_rest_of_an_earlier_one_loses_nothing_and_is_not_ta
     }
     load.finish(world);
     check_converged(world, SOURCE);
-    assert!(
-        keepers.iter().all(|&host| world.alarmed(host, "disk_torn") && !world.alarmed(host, "disk_damaged"))
-    );
+    assert!(keepers.iter().all(|&host| !world.alarmed(host, "disk_damaged")));
 }
 
 #[test]
@@ -188,4 +186,29 @@ fn slow_syncs_add_a_steady_delay_and_cost_no_rate() {
         world.run(ms(1200));
         assert_eq!(world.checker.released.len() as u64, batches, "at {rate} a second");
     }
+}
+
+#[test]
+fn the_rest_of_an_earlier_segment_raises_no_alarm_if_no_write_was_under_way() {
+    let world = &mut heavy();
+    offer(world, 1..300);
+    world.kill(KEEPER);
+    world.start(KEEPER);
+    world.run(ms(500));
+    world.alarms.clear();
+    offer(world, 300..302);
+    world.run(ms(50));
+    world.kill(KEEPER);
+    let mut apply = |op| world.hosts[KEEPER].disk.apply(disk::Request { token: 0, op }).result.unwrap();
+    let disk::Outcome::Listed(mut files) = apply(Op::List { prefix: "log-".into() }) else { panic!() };
+    let (file, offset) = files.pop().unwrap();
+    let (earlier, _) = files.into_iter().max_by_key(|&(_, len)| len).unwrap();
+    let disk::Outcome::Read(rest) = apply(Op::Read { file: earlier, offset, len: usize::MAX }) else {
+        panic!()
+    };
+    assert!(!rest.is_empty());
+    apply(Op::Append { file, parts: vec![rest] });
+    world.start(KEEPER);
+    world.run(ms(500));
+    assert_eq!(world.alarms, []);
 }

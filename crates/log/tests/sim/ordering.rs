@@ -7,13 +7,25 @@ use crate::{
     publisher::Load,
     regrouping::keepers,
     restoring::{offer, split},
-    world::{SOURCE, STREAM, World, ms},
+    world::{SOURCE, STANDBY, STREAM, World, ms},
 };
 
 fn restart_read_only(world: &mut World, host: usize) {
     world.cut_power(host);
     world.hosts[host].disk.failing_syncs = Some(0);
     world.start(host);
+}
+
+fn sign_order(world: &mut World, writer: usize, keepers: &[usize]) {
+    let named = |&host: &usize| {
+        (world.hosts[host].node, world.keeper(host).unwrap().ballot().unwrap().0.map(|vote| vote.run.id))
+    };
+    let order =
+        Founding { writer: Some(world.hosts[writer].node), seats: keepers.iter().map(named).collect() };
+    world.sign(|topology| {
+        topology.streams.get_mut(&STREAM).unwrap().era += 1;
+        topology.extensions.orders.insert(STREAM, order);
+    });
 }
 
 fn check_goes_on_without_loss(world: &mut World, load: &mut Load) {
@@ -66,14 +78,8 @@ fn spares_that_an_order_names_first_copy_what_the_listed_keepers_hold() {
     [d, e].into_iter().for_each(|host| world.wipe(host));
     [d, e].into_iter().for_each(|host| world.start(host));
     world.run(ms(1500));
-    let named = |host: usize| {
-        (world.hosts[host].node, world.keeper(host).unwrap().ballot().unwrap().0.map(|vote| vote.run.id))
-    };
-    let order = Founding { writer: None, seats: [d, e].map(named).into() };
-    world.amend(|topology| {
-        topology.streams.get_mut(&STREAM).unwrap().era += 1;
-        topology.extensions.orders.insert(STREAM, order);
-    });
+    sign_order(world, SOURCE, &[d, e]);
+    (0..world.hosts.len()).for_each(|host| world.spread_mesh(host));
     check_goes_on_without_loss(world, load);
 }
 
@@ -85,4 +91,73 @@ fn two_of_five_keepers_acknowledge_nothing_after_an_order_that_names_three() {
     assert!(flows(world, load));
     world.kill(c);
     assert_eq!(offer(world, SOURCE, "p", 1), None);
+}
+
+/// The source goes on with two keepers, while an order is carried out beyond a split. Returns a batch that it acknowledged.
+fn order_beyond_a_split() -> (World, u64) {
+    let ([_, _, c, d], (mut world, mut load)) = (keepers(), busy(3));
+    load.finish(&mut world);
+    let spare = world.hosts[d].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![spare]));
+    world.hosts[d].mesh = world.mesh.clone();
+    world.start(d);
+    world.run(ms(500));
+    split(&mut world, &[STANDBY, c, d]);
+    let seq = offer(&mut world, SOURCE, "p", 1).unwrap();
+    sign_order(&mut world, STANDBY, &[c, d]);
+    [STANDBY, c, d].into_iter().for_each(|host| world.spread_mesh(host));
+    world.run(ms(2000));
+    world.cut.clear();
+    (0..world.hosts.len()).for_each(|host| world.spread_mesh(host));
+    world.run(ms(2000));
+    (world, seq)
+}
+
+#[test]
+fn keepers_say_which_acknowledged_batches_an_order_beyond_a_split_has_given_up() {
+    let (world, seq) = order_beyond_a_split();
+    let told = world.alarms.iter().filter(|(_, kind, _)| kind == "log_cut");
+    let told = Vec::from_iter(
+        told.map(|(host, _, detail)| (*host, detail.contains(&format!("batches {seq} to {seq},")))),
+    );
+    assert!(
+        told.len() == 2 && keepers::<2>().iter().all(|&host| told.contains(&(host, true))),
+        "{:?}",
+        world.alarms
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: an acknowledged batch is given up")]
+fn an_order_beyond_a_split_gives_up_no_acknowledged_batch() {
+    let (world, seq) = order_beyond_a_split();
+    let voids = world.extent(STANDBY).unwrap().voids;
+    assert!(!voids.iter().any(|void| void.contains(&seq)), "known bug: an acknowledged batch is given up");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a request is sent twice")]
+fn a_request_that_was_lost_with_most_disks_is_not_sent_again() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
+    world.kill(c);
+    let seq = offer(world, SOURCE, "p", 1).unwrap();
+    [SOURCE, a, b].into_iter().for_each(|host| world.wipe(host));
+    world.run(ms(100));
+    [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    assert!(flows(world, load));
+    assert!(
+        offer(world, SOURCE, "p", 1).is_none_or(|again| again == seq),
+        "known bug: a request is sent twice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: publishing waits for a dead keeper")]
+fn after_a_power_cut_that_kills_one_keeper_publishing_needs_no_order() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
+    [SOURCE, a, b, c].into_iter().for_each(|host| world.cut_power(host));
+    [SOURCE, a, b].into_iter().for_each(|host| world.start(host));
+    assert!(flows(world, load), "known bug: publishing waits for a dead keeper");
 }

@@ -403,3 +403,19 @@ fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
         assert!(world.extent(SOURCE).unwrap().next < 600, "the jobs ended too soon");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: an idle publisher's id is refused")]
+fn a_publisher_goes_on_under_its_id_after_4096_others() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| stream.rate = 100_000);
+    world.run(ms(1000));
+    offer(world, SOURCE, publish("idle", 1));
+    world.run(RETENTION + ms(1000));
+    for id in 0..4096 {
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish(&id.to_string(), 1) });
+    }
+    world.run(ms(1000));
+    let outcome = offer(world, SOURCE, publish("idle", 2));
+    assert_eq!(outcome, Outcome::Committed(Some(4098)), "known bug: an idle publisher's id is refused");
+}

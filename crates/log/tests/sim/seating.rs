@@ -292,3 +292,13 @@ fn a_keeper_that_lags_loses_its_seat_so_that_another_may_restart() {
         assert!(offer(world, SOURCE, "p", 1).is_some() && world.now.since(began) < ms(600));
     }
 }
+
+#[test]
+fn a_keeper_that_is_cut_off_from_the_log_does_not_go_on_counting() {
+    let ([a], (world, load)) = (keepers(), &mut busy(3));
+    split(world, &[a]);
+    load.run(9000, world);
+    assert!(!counts(world, a) && world.alarmed(a, "keeper_merging"));
+    world.cut.clear();
+    finish(world, load);
+}

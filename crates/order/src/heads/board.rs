@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
-use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
+use rankcast_topology::{Format, LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{BEAT, Carriage, Outbox, QUICK_BEAT, Seq, Time, Topic, encode, era_of};
 
 use super::{HEARTBEAT, overtaken::Overtaken};
@@ -28,6 +28,8 @@ pub(super) struct Board {
     /// What that was when its key was revoked, until the log reaches as far under another. It is kept apart, as a
     /// thief's would displace all others.
     revoked: Option<Verified<Head>>,
+    /// The furthest that any node has recalled from its disk. It says nothing of where the log is now.
+    recalled: Option<Verified<Head>>,
     overtaken: Overtaken,
     forgeries: Forgeries,
     /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
@@ -145,6 +147,44 @@ impl Board {
         }
     }
 
+    /// Takes a writer's heartbeat from a disk: this node's own, or one beyond a link.
+    pub fn recall(&mut self, from: Option<LinkId>, signed: Signed<Head>, routes: &Routes, out: &mut Outbox) {
+        let known = self.recalled.as_ref().map(|head| head.reach());
+        if !signed
+            .peek()
+            .is_ok_and(|head| head.serial > 0 && head.clock.is_some() && Some(head.reach()) > known)
+        {
+            return;
+        }
+        let verify = || {
+            Head::verify(signed.clone(), &routes.mesh, routes.stream)
+                .or_else(|_| Head::verify_former(&signed, &routes.mesh, routes.stream))
+        };
+        let head = match from {
+            Some(link) => self.forgeries.check(link, out, verify),
+            None => verify().ok(),
+        };
+        if head.is_some() {
+            self.recalled = head;
+            routes
+                .peers()
+                .filter(|&(link, _)| Some(link) != from)
+                .for_each(|(link, _)| self.send_recalled(link, routes, out));
+        }
+    }
+
+    fn send_recalled(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
+        let is_wanted = routes.mesh.format >= Format::Six
+            && routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver);
+        if let Some(head) = self.recalled.as_ref().filter(|_| is_wanted) {
+            out.send(link, Topic::Head, &HeadMessage::Recalled(head.signed().clone()));
+        }
+    }
+
+    pub fn furthest(&self) -> Option<&Verified<Head>> {
+        self.furthest.as_ref()
+    }
+
     fn look(&mut self, routes: &mut Routes, now: Time) {
         if self.look.as_ref().is_some_and(|&(at, _)| now < at + HEARTBEAT) {
             return;
@@ -209,6 +249,7 @@ impl Board {
     /// Brings the neighbour on a new link up to date. Receivers do so too: after a blackout, they may be the only
     /// ones who can tell a signer where its serials had got to.
     pub fn greet(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
+        self.send_recalled(link, routes, out);
         if let Some(peer) = routes.peer(link) {
             // Once its signer's latest has been pruned, nothing else tells a neighbour that has restarted.
             let is_due = |head: &&Verified<Head>| match peer.role {
@@ -232,6 +273,7 @@ impl Board {
         self.came.retain(|signer, _| self.latest.contains_key(signer));
         let vouches =
             |head: &Verified<Head>| Head::verify_former(head.signed(), &routes.mesh, routes.stream).is_ok();
+        self.recalled.take_if(|head| !holds(head) && !vouches(head));
         let dropped = self.furthest.take_if(|head| !holds(head) && !vouches(head));
         let revoked = self.revoked.take().into_iter().chain(dropped);
         self.revoked = revoked

@@ -5,6 +5,7 @@ mod bulletin;
 mod changeover;
 mod claims;
 mod culprits;
+mod furthest;
 mod joined;
 mod keeper;
 pub mod plans;

@@ -143,6 +143,9 @@ impl Machine for Source {
                 }
                 Topic::Head | Topic::Repair => match self.order.message(link, topic, &bytes, io) {
                     Some(reached) if reached.revoked => self.writer.hearsay(reached.epoch, reached.next, io),
+                    Some(reached) if reached.is_recalled => {
+                        self.writer.witness(reached.epoch, reached.next, io)
+                    }
                     Some(reached) => {
                         self.writer.witness(reached.epoch, reached.next, io);
                         self.writer.heard_heartbeat(io);

@@ -13,7 +13,7 @@ use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
     Counter, Event, Identity, Lane,
     api::{Answer, Delivery, GapCause, Outcome, Publish, Request, Start},
-    encode,
+    disk, encode,
 };
 
 use crate::tamper::tampered;
@@ -106,7 +106,16 @@ impl Grid {
         self.mesh.node_named(name).unwrap()
     }
 
+    /// Restarts nodes, of which relays and receivers forget how far the log had got.
     fn restart(&mut self, names: &[&str]) {
+        for name in names {
+            let op = disk::Op::Remove { file: "furthest-0".into() };
+            self.world.disk(self.id(name)).apply(disk::Request { token: 0, op });
+        }
+        self.restart_on_their_disks(names);
+    }
+
+    fn restart_on_their_disks(&mut self, names: &[&str]) {
         for name in names {
             self.world.kill(self.id(name));
             self.world.start(self.id(name));
@@ -119,12 +128,16 @@ impl Grid {
     }
 
     fn restart_log(&mut self) {
+        self.restart_log_at("r");
+    }
+
+    fn restart_log_at(&mut self, node: &str) {
         let mut topology = Topology::clone(&self.mesh);
         topology.version += 1;
         topology.streams.values_mut().for_each(|stream| stream.era += 1);
         self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
         let apply = Request::Apply { ticket: 2, topology: encode(self.mesh.signed()) };
-        self.world.request(self.id("r"), Lane::Mesh, apply);
+        self.world.request(self.id(node), Lane::Mesh, apply);
         self.wait(4000);
     }
 
@@ -371,6 +384,40 @@ fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
         grid.restart(&["r"]);
         grid.wait(8000);
         grid.assert_told(&["old"]);
+    }
+}
+
+#[test]
+fn after_a_blackout_the_disk_of_one_relay_or_receiver_keeps_a_number_from_being_used_twice() {
+    for emptied in ["r", "x"] {
+        let mut grid = Grid::put_back();
+        *grid.world.disk(grid.id(emptied)) = Default::default();
+        grid.restart_on_their_disks(&["r", "x"]);
+        grid.restart(&LOG);
+        grid.wait(3500);
+        grid.publish("new");
+        assert!(grid.committed == [1, 2] && grid.source_diverged, "{:?}", grid.committed);
+    }
+}
+
+#[test]
+fn keepers_that_have_all_restarted_wait_for_one_of_several_relays_or_an_order() {
+    for is_ordered in [false, true] {
+        let sample = Sample::new().stream("s", &["r", "q"]).receiver("x", &["r", "q"]);
+        let mut grid = Grid::put_back_in(sample, &["old"], |_| {});
+        ["r", "q"].into_iter().for_each(|name| grid.world.kill(grid.id(name)));
+        grid.restart(&LOG);
+        grid.wait(20_000);
+        grid.publish("new");
+        assert_eq!(grid.committed, [1, 2]);
+        if is_ordered {
+            grid.restart_log_at("s");
+        } else {
+            grid.restart(&["q"]);
+        }
+        grid.wait(5000);
+        grid.publish("later");
+        assert_eq!((grid.committed.len() > 2, grid.source_diverged), (is_ordered, !is_ordered));
     }
 }
 
