@@ -28,6 +28,10 @@ pub struct Endorsing {
 }
 
 impl Endorsing {
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.ended.is_empty()
+    }
+
     pub fn next_ended(&mut self) -> Option<(Served, Vec<NodeId>)> {
         self.ended.pop()
     }

@@ -79,6 +79,11 @@ impl Reads {
         MAX_READS - self.pending.len()
     }
 
+    /// Whether no read waits for the disk or for the writer.
+    pub fn are_answered(&self) -> bool {
+        !self.is_waiting() && self.endorsing.is_idle()
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.pending.is_empty()
     }

@@ -301,6 +301,11 @@ impl Store {
         self.writing.iter().fold(self.synced_beats, |beats, writing| beats.max(writing.beats)).min(HUNG_BEATS)
     }
 
+    /// Has it try again to sync what it loaded.
+    pub fn retry_later(&mut self, now: Time) {
+        self.retry = Some(now + RETRY_GAP);
+    }
+
     pub fn is_failing(&self) -> bool {
         self.retry.is_some()
     }
@@ -415,6 +420,10 @@ impl Store {
         if self.is_writing() || self.retry.is_some_and(|retry| out.now < retry) {
             return;
         }
+        if self.is_load_unsynced {
+            self.retry = Some(Time::NEVER);
+            return out.disk(token::LOAD, Op::Sync { file: self.label.file(self.synced_end.0) });
+        }
         let begin = self.active.as_ref().is_none_or(|active| self.is_spent(active, out.now));
         if !self.waiting.is_empty() || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged())) {
             self.write(state, out);
@@ -473,9 +482,6 @@ impl Store {
         let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
         self.end_group(state);
         let Some(&Active { number, len, needs, bequeathed, .. }) = self.active.as_ref() else { return };
-        if self.is_load_unsynced && self.synced.is_none() {
-            out.disk(token::APPEND, Op::Sync { file: self.label.file(self.synced_end.0) });
-        }
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
         out.disk(token::SYNC, Op::Sync { file });

@@ -141,6 +141,9 @@ impl Store {
 
     /// Removes segments that nothing needs, as far as its credit allows with `more` bytes.
     pub(super) fn remove_unneeded(&mut self, more: i64, out: &mut Outbox) {
+        if self.is_load_unsynced {
+            return;
+        }
         let needed = self.needs.min(self.first_archived().unwrap_or(u64::MAX));
         self.credit = (self.credit + more).min(MOST_CREDIT);
         while (self.credit > 0 || self.is_failing())
