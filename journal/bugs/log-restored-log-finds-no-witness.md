@@ -8,7 +8,7 @@
 
 **Fix.** Relays and receivers save the furthest heartbeat that a source signed. From format 6 they pass it toward the sources as `Recalled`, which is never taken for news. A source that starts on restarted keepers claims nothing until it or one of them reaches a relay, if they have several.
 
-A number can still get two contents if every witness that knows is out of reach while another relay is in reach, if the only relay is dead, or if every keeper's disk is empty and no relay is in reach. Those runs look like sound ones with one dead node, or like a new deployment ([the argument](../what-no-log-can-know.md)).
+A number can still get two contents if every witness that knows is out of reach while another relay is in reach, if the only relay is dead, if an operator runs `takeover` without a relay, or if every keeper's disk is empty and no relay is in reach. Those runs look like sound ones with one dead node, or like a new deployment ([the argument](../what-no-log-can-know.md)).
 
 **Tests.** In `sim/tests/mesh/put_back.rs`: `after_a_blackout_the_disk_of_one_relay_or_receiver_…` and `keepers_that_have_all_restarted_wait_for_one_of_several_relays_or_an_order`.
 

@@ -87,9 +87,9 @@ impl Writer {
             && self.is_cold(now)
     }
 
-    /// Why it claims nothing, if no witness can have been heard.
+    /// Why it claims nothing, if no witness can have been heard and no operator has asked it to.
     pub(super) fn lacks_witness(&self, now: Time) -> Option<String> {
-        (self.candidacy.cold_start.linked.is_none() && self.needs_witness(now)).then(|| {
+        (self.candidacy.cold_start.linked.is_none() && self.takeovers.is_empty() && self.needs_witness(now)).then(|| {
             "the keepers have restarted, and no relay is in reach to show whether their disks have gone back in time. \
              Start a relay or mend its links, or else run `rankcast log restart`".into()
         })
