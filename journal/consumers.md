@@ -23,8 +23,7 @@ holds only if every listed receiver has answered. The receiver stores the beginn
 
 - **`Consume` is a call of its own.** As a field of `Subscribe`, a 0.4.0 receiver would pass over the name, and start at `now`.
 - **`Acknowledge` is one too.** I first meant it to be a field of the subscription's requests. But the service reads those only while HTTP/2 lets it reply, so a slow client's would lag by its whole window. Nor could they reach a second receiver.
-- **Holders are ordered by when they started.** A new run always wins, and one that reconnects gives way to a later one. "The last call wins" lets two runs end each other for ever. A counter at the receiver means nothing at the next receiver.
-  A wrong clock can only end the wrong run, which costs a restart.
+- **Holders are ranked.** See [who holds a name](who-holds-a-name.md).
 - **A name belongs to its first user.** Otherwise the grant to read would let one client make another skip.
 
 ## What `--position` still does
@@ -54,7 +53,7 @@ Reading the rest back out of the pipe would serve both after a signal, but could
 **Half a batch in a file.** [The earlier fix](bugs/clients-crash-leaves-half-a-line.md) cut off another subscriber's write. Now a second subscriber with a position is refused, nothing is cut from a file that grows within 0.2 s, or after a run that ended well, and a note
 bounds the cut. I also weighed finishing the batch from a copy, which deletes nothing, but would write a command that has gone stale. A batch of many lines can be cut at a line's end, so its write is noted first.
 At first only a run that succeeded cleared its note. So after one that could not reach its receiver, the next start cut off a batch that another job had appended and saved meanwhile. Now every run that ends by itself clears it, unless its disk has failed.
-The note of a write is not synced, so after a power cut such a batch's first lines may stay. Of 40 kills at a random length, 8 met a write. 0.4.0 left a line that nobody had sent after all 8, and this after none.
+Of 40 kills at a random length, 8 met a write. 0.4.0 left a line that nobody had sent after all 8, and this after none.
 
 **The folder.** Both undone attempts synced a folder found by name after the fact. Now drafts are made in an open folder and renamed by path, which fails if the path has moved, so a name that counts is in the folder that is synced.
 `fsync` also reports errors on every supported kernel, which `syncfs` does only from 5.8.

@@ -4,7 +4,7 @@
 
 **Cause.** A start waited only 1 s after the first answer, and counted missing answers only if it found no position at all.
 
-**Fix.** A start waits for each receiver until it answers or counts as lost. Past a lost one, `may_repeat` comes before the beginning.
+**Fix.** A start waits for each receiver until it answers or counts as lost. Past a lost one, `may_repeat` follows the beginning. At first it came before, and had no position in Python. That crashed a checker's consumer, which acknowledges every event that it does not know.
 
 **The same mistake elsewhere.** A run's first acknowledgement stood even if it was lower. So a run that had started past a dead receiver set that one back when it returned, and the next start repeated batches in silence. A library's acknowledgements now only raise a position.
 

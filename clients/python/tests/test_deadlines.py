@@ -107,3 +107,12 @@ with rankcast.Publisher("test", ["source-1"], give_up_after=3) as publisher:
         time.sleep(0.2)
         source.send_signal(signal.SIGCONT)
     assert child.returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: a line that loses offers passes for a slow one")
+def test_a_limit_holds_on_a_line_that_carries_replies_and_no_offers(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with line_to(mesh, "source-1") as line, Publisher("p", [line.path], give_up_after=8) as publisher:
+        line.request_delay = 3600
+        with gives_up_after(8):
+            publisher.send(b"second").result()

@@ -365,3 +365,36 @@ def test_a_moved_source_denies_nothing_once_its_former_stream_is_deleted(mesh: M
         mesh, "\n\n".join(it for it in tables if not re.search('"(north|standby-1|keeper-[123])"', it))
     )
     assert not is_denied(mesh)
+
+
+def test_a_replaced_publisher_cannot_return_at_the_standby_before_its_idle_successor(mesh: Mesh) -> None:
+    with (
+        line_to(mesh, "source-1") as line,
+        Publisher("dispatch", [line.path, mesh / "standby-1"]) as old,
+    ):
+        old.send(b"first").result()
+        line.path.unlink()
+        line.cut()
+        stale = old.send(b"old")
+        with Publisher("dispatch", [mesh / "source-1", mesh / "standby-1"]) as new:
+            # It tells the standby of itself after a moment.
+            time.sleep(3)
+            mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+            with Client(mesh / "standby-1", timeout=60) as standby:
+                standby.takeover()
+            assert "another program" in str(stale.exception())
+            assert new.send(b"new").result() == 2
+
+
+def test_a_late_reader_waits_for_the_answer_to_its_own_request(mesh: Mesh) -> None:
+    heard_us = 30
+    send(mesh, "source-1", b"first")
+    with line_to(mesh, "receiver-1") as line, Subscriber([line.path], [Oldest("north")]) as subscriber:
+        batches = (event for event in subscriber if isinstance(event, Batch))
+        next(batches)
+        send(mesh, "source-1", b"second")
+        # For a while, each reply is to a request that has lain unread, and so has loose ties.
+        line.doctor = lambda reply: [(field, 1 if field == heard_us else value) for field, value in reply]
+        time.sleep(3)
+        threading.Timer(1, setattr, (line, "doctor", None)).start()
+        assert next(batches).payload == b"second" and not line.doctor

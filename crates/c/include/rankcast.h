@@ -42,7 +42,7 @@ typedef enum {
   RANKCAST_KIND_BEHIND,
   // Nothing recent has come from the source. Fail safe.
   RANKCAST_KIND_SILENT,
-  // A listed receiver has not answered, so the beginning that follows may repeat what the consumer has acknowledged.
+  // A listed receiver has not answered, so the beginning just before may repeat what the consumer has acknowledged.
   RANKCAST_KIND_MAY_REPEAT,
 } RankcastKind;
 

@@ -37,7 +37,7 @@ pub enum RankcastKind {
     Behind,
     /// Nothing recent has come from the source. Fail safe.
     Silent,
-    /// A listed receiver has not answered, so the beginning that follows may repeat what the consumer has acknowledged.
+    /// A listed receiver has not answered, so the beginning just before may repeat what the consumer has acknowledged.
     MayRepeat,
 }
 

@@ -20,6 +20,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a sound receiver has ended a subscription so that its unread batches are dropped.
+    pub(crate) fn is_recall(&self) -> bool {
+        matches!(self, Self::Unavailable(reason) if reason == crate::transport::RECALLED)
+    }
+
     /// The node broke the API's rules.
     pub(crate) fn unexpected(what: &str) -> Self {
         Self::Refused(format!("the node sent {what}; check that it is no newer than this client"))

@@ -27,7 +27,7 @@ pub enum Kind {
     /// follows is not a resumption. If it has, its position was lost, and batches may be repeated or left out.
     NewConsumer,
     /// A listed receiver has not answered, and may hold a further position of the consumer's than the beginning that
-    /// follows. So batches that it has acknowledged may come again.
+    /// came just before. So batches that it has acknowledged may come again.
     MayRepeat,
     /// The next batch.
     Batch(Batch),

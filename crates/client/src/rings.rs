@@ -7,12 +7,12 @@ use std::{future::poll_fn, io, path::Path, pin::pin, time::Duration};
 
 use prost::Message;
 use rankcast_ring::{Receiver, Sender};
-use tokio::{net::UnixStream, task::AbortHandle};
+use tokio::{net::UnixStream, sync::watch, task::AbortHandle};
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status};
 
 use crate::{
-    Endpoint, Error,
+    Endpoint, Error, clock,
     replies::Replies,
     transport::{RING_SOCKET_FILE, ShortPath},
     watched::Watch,
@@ -46,18 +46,27 @@ impl RingCall {
         requests: impl Stream<Item: Message> + Send + 'static,
     ) -> Result<Replies<R>, Status> {
         let Self { mut sender, receiver, watch } = self;
+        let (count, asking) = watch::channel(Duration::ZERO);
         let sending = tokio::spawn(async move {
-            let mut requests = pin!(requests);
+            let (mut requests, mut sent) = (pin!(requests), clock::now());
             while let Some(request) = requests.next().await {
                 let (length, fill) =
                     (request.encoded_len(), |mut bytes: &mut [u8]| request.encode_raw(&mut bytes));
                 poll_fn(|context| sender.poll_send(context, length, fill)).await?;
                 sender.flush();
+                let before = std::mem::replace(&mut sent, clock::now());
+                count.send_modify(|asking| *asking += sent.saturating_sub(before).min(clock::INTERVAL));
             }
             // A broken call shows in its replies.
             io::Result::Ok(())
         });
-        let mut replies = Replies::Ring(RingReplies { receiver, watch, sending: sending.abort_handle() });
+        let mut replies = Replies::Ring(RingReplies {
+            receiver,
+            watch,
+            sending: sending.abort_handle(),
+            asking,
+            answered: Duration::ZERO,
+        });
         replies.next().await?;
         Ok(replies)
     }
@@ -73,6 +82,10 @@ pub(crate) struct RingReplies {
     receiver: Receiver,
     watch: Watch,
     sending: AbortHandle,
+    /// For how long requests have been going out, which they do while the program is busy, but not while it is stopped.
+    asking: watch::Receiver<Duration>,
+    /// That time, as of the last reply.
+    answered: Duration,
 }
 
 impl RingReplies {
@@ -81,7 +94,12 @@ impl RingReplies {
         let failed = |cause: &dyn std::error::Error| {
             Status::unavailable(format!("the connection to the node failed: {cause}"))
         };
+        // A ring that is letting other tasks run has no reply either, though it is not quiet.
+        if !self.receiver.is_yielding() {
+            self.watch.raise(self.asking.borrow().saturating_sub(self.answered + clock::INTERVAL));
+        }
         let reply = poll_fn(|context| self.watch.check(self.receiver.poll_recv(context), context)).await;
+        self.answered = *self.asking.borrow();
         let Some(reply) = reply.map_err(|cause| failed(&cause))?.filter(|reply| !reply.is_empty()) else {
             return Ok(None);
         };

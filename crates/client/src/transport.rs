@@ -21,6 +21,8 @@ pub const EVENT_BYTES: usize = 256;
 pub const FLIGHT_BATCHES: usize = 16;
 /// How the id starts that a publisher makes up for one run of a program.
 pub const TEMPORARY_PUBLISHER: &str = "tmp~";
+/// How a subscription ends, with `UNAVAILABLE`, when batches that it has sent must no longer be handed on.
+pub const RECALLED: &str = "unread batches have expired: drop them, and subscribe again from your position";
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 

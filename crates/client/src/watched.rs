@@ -31,6 +31,11 @@ impl Watch {
         Self { tick: Box::pin(sleep(limit / FIRST_TICK)), quiet: limit / FIRST_TICK, limit }
     }
 
+    /// Takes note that the quiet has lasted at least this long, though nobody was waiting to count it.
+    pub(crate) fn raise(&mut self, quiet: Duration) {
+        self.quiet = self.quiet.max(quiet);
+    }
+
     /// Passes on the result of a poll for something from the node.
     pub(crate) fn check<T>(
         &mut self,

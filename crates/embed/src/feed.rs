@@ -1,7 +1,7 @@
 //! Subscriptions that advance only as fast as their reader.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     future::poll_fn,
     pin::Pin,
     sync::Arc,
@@ -36,8 +36,9 @@ const NAP: Duration = Duration::from_millis(1);
 const WAKEFUL: Duration = Duration::from_millis(20);
 /// How often a stream that is missing is looked for: little of any retention time, and next to no work.
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
-/// Names that the receiver does not know cost time and memory too. No mesh has nearly so many streams.
-const MAX_STREAMS: usize = 4096;
+/// Names that the receiver does not know cost time and memory too. No mesh has so many streams in its life, or so long a name.
+const MAX_STREAMS: usize = 256;
+const MAX_NAME_BYTES: usize = 256;
 
 /// Where to start in a stream. There is no default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,8 @@ pub struct FeedOptions {
     pub timely: bool,
     /// Whether it leaves out gaps that are [`Unvouched`](crate::GapCause::Unvouched), for a reader that would misread them.
     pub omit_unvouched: bool,
+    /// For how long its reader has had its positions. One with no history is refused if it follows a younger batch.
+    pub waited: Duration,
 }
 
 /// One event of one stream.
@@ -137,7 +140,7 @@ impl Feed {
     pub fn open<'a>(
         node: &Handle,
         starts: impl IntoIterator<Item = (&'a str, Start)>,
-        FeedOptions { wait_for_missing: waits, timely, omit_unvouched }: FeedOptions,
+        FeedOptions { wait_for_missing: waits, timely, omit_unvouched, waited }: FeedOptions,
     ) -> Result<Self, Error> {
         let mesh = node.mesh();
         if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Receiver) {
@@ -160,11 +163,18 @@ impl Feed {
             history: 0,
             lent: VecDeque::new(),
         };
+        let mut names = HashSet::new();
         for (name, start) in starts {
-            if feed.streams.iter().any(|stream| stream.name.to_lowercase() == name.to_lowercase()) {
+            if name.len() > MAX_NAME_BYTES {
+                return Err(Error::Refused(format!("a stream's name has {MAX_NAME_BYTES} bytes at most")));
+            }
+            if !names.insert(name.to_lowercase()) {
                 return Err(Error::Refused(format!("stream {name} has two starts; give it one")));
             }
-            let from = start.within(mesh.deployment)?;
+            let from = match start.within(mesh.deployment)? {
+                api::Start::At(next) => api::Start::AtSince(next, waited),
+                other => other,
+            };
             if feed.streams.len() == MAX_STREAMS {
                 return Err(Error::Refused(format!("a subscription has {MAX_STREAMS} streams at most")));
             }
@@ -211,7 +221,7 @@ impl Feed {
         let from = self.queue.resume(index).unwrap_or(stream.from);
         let subscription =
             self.node.subscribe(id, from, CREDIT, self.timely, on_answer).map_err(|_| Error::Interrupted)?;
-        stream.subscription = Some((id, subscription));
+        (stream.subscription, stream.read) = (Some((id, subscription)), 0);
         stream.reach(stream.reached);
         Ok(())
     }
@@ -254,6 +264,23 @@ impl Feed {
             }
         }
         if self.has_nothing_to_read() { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    /// Subscribes again to the streams whose batches have been recalled.
+    fn renew(&mut self) -> Result<(), Error> {
+        while let Some(index) = self.queue.recalled() {
+            match self.streams[index].subscription {
+                Some((id, _)) => self.subscribe(index, id)?,
+                None => self.queue.silence(index),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it has ended because a batch that is [lent](Self::poll_lend) must no longer be handed on. The last reader
+    /// should drop what it holds, and subscribe again here.
+    pub fn is_recalled(&self) -> bool {
+        self.queue.has_recalled_lent()
     }
 
     /// Unsubscribes from one stream, which falls silent. What has come is still handed out.
@@ -358,8 +385,8 @@ impl Feed {
     }
 
     fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
-        let Entry { stream, delivery, arrived, history } = loop {
-            if self.follow_topology().is_err() {
+        let Entry { stream, delivery, arrived, history, .. } = loop {
+            if self.follow_topology().is_err() || take != Take::Notices && self.renew().is_err() {
                 self.queue.interrupt();
             }
             match self.queue.poll_pop(take, now(), context) {

@@ -19,6 +19,7 @@
 //! ```
 
 mod ages;
+mod charge;
 mod feed;
 mod queue;
 

@@ -3,6 +3,9 @@
 //! Batches and gaps wait their turn, and credit bounds them. States do not queue: the reader is told how
 //! each stream stands for it now, so it learns of a silence however much it has yet to read. A stream whose
 //! lease has ended is silent, whatever its lane said last. So is one that has no lane, or is slow to begin.
+//!
+//! Batches that must no longer be handed on, or that take too much memory, are *recalled*: the queue drops them, and the
+//! stream is subscribed to again from there. Its lane then gives the signed gap, or the batches once more.
 
 use std::{
     collections::VecDeque,
@@ -13,11 +16,11 @@ use std::{
 
 use rankcast_node::Unavailable;
 use rankcast_wire::{
-    History, Seq, Ties, Time,
+    Batch, History, Seq, Ties, Time,
     api::{self, Answer, Delivery, GapCause, StreamState},
 };
 
-use crate::{Error, ages::Ages};
+use crate::{Error, ages::Ages, charge::Charge};
 
 /// A reader is behind when the next thing that it has to read has waited this long.
 const BEHIND: Duration = Duration::from_secs(1);
@@ -33,21 +36,33 @@ pub struct Queue(Arc<Mutex<Shared>>);
 struct Shared {
     /// Batches and gaps, each with its turn.
     entries: VecDeque<(u64, Entry)>,
-    /// The turns and arrivals of those that have been taken, and are still on their way to the reader.
-    lent: VecDeque<(u64, Time)>,
+    /// Those that have been taken, and are still on their way to the reader.
+    lent: VecDeque<Lent>,
     turns: u64,
     /// How often any stream's ties have changed.
     tie_changes: u64,
     streams: Vec<Standing>,
     /// The streams whose subscription has ended, until the feed has looked into why.
     closed: Vec<usize>,
+    /// The streams whose batches have been recalled, until they have a new subscription.
+    recalled: Vec<usize>,
     ended: Option<End>,
     reader: Option<Waker>,
+}
+
+struct Lent {
+    turn: u64,
+    arrived: Time,
+    stream: usize,
+    /// Its number, if it is a batch.
+    seq: Option<Seq>,
 }
 
 /// How one stream stands.
 #[derive(Default)]
 struct Standing {
+    /// How many subscriptions it has had. Only the last counts.
+    inlets: u64,
     /// Where it begins, until the reader has been told.
     begin: Option<(Seq, History)>,
     /// What its lane gave for the beginning or gap that comes next.
@@ -67,6 +82,8 @@ struct Standing {
 enum End {
     Refused(String),
     Interrupted,
+    /// A batch that is lent has been recalled.
+    Recalled,
 }
 
 pub struct Entry {
@@ -76,6 +93,17 @@ pub struct Entry {
     pub arrived: Time,
     /// That of the position after it.
     pub history: History,
+    _charge: Charge,
+}
+
+impl Entry {
+    fn new(stream: usize, delivery: Delivery, arrived: Time, history: History) -> Self {
+        Self { stream, _charge: Charge::new(&delivery), delivery, arrived, history }
+    }
+
+    fn batch(&self) -> Option<&Batch> {
+        if let Delivery::Batch { batch, .. } = &self.delivery { Some(batch) } else { None }
+    }
 }
 
 /// What the reader takes.
@@ -100,10 +128,10 @@ impl Queue {
         Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take, now)), &shared.ended) {
             (Some(entry), _) => Ok(entry),
             (None, Some(End::Refused(reason))) => Err(Error::Refused(reason.clone())),
-            (None, Some(End::Interrupted)) => Err(Error::Interrupted),
+            (None, Some(End::Interrupted | End::Recalled)) => Err(Error::Interrupted),
             (None, None) => {
                 shared.reader = Some(context.waker().clone());
-                if !shared.closed.is_empty() {
+                if !shared.closed.is_empty() || take != Take::Notices && !shared.recalled.is_empty() {
                     context.waker().wake_by_ref();
                 }
                 return Poll::Pending;
@@ -126,7 +154,9 @@ impl Queue {
 
     /// Takes note that a stream has no subscription.
     pub fn silence(&self, stream: usize) {
-        let standing = &mut self.lock().streams[stream];
+        let mut shared = self.lock();
+        shared.retire_inlet(stream);
+        let standing = &mut shared.streams[stream];
         (standing.reported, standing.lease) = (Some(StreamState::Silent), Time(0));
     }
 
@@ -138,6 +168,15 @@ impl Queue {
     /// The streams whose subscription has ended since the last call.
     pub fn take_closed(&self) -> Vec<usize> {
         std::mem::take(&mut self.lock().closed)
+    }
+
+    /// A stream that needs a new subscription, as its batches have been recalled.
+    pub fn recalled(&self) -> Option<usize> {
+        self.lock().recalled.last().copied()
+    }
+
+    pub fn has_recalled_lent(&self) -> bool {
+        matches!(self.lock().ended, Some(End::Recalled))
     }
 
     /// Ends the queue after what it holds.
@@ -205,10 +244,46 @@ impl Shared {
         self.tie_changes += 1;
     }
 
+    /// Stops listening to a stream's subscription, and returns the number of the next.
+    fn retire_inlet(&mut self, stream: usize) -> u64 {
+        self.recalled.retain(|&recalled| recalled != stream);
+        let standing = &mut self.streams[stream];
+        (standing.inlets, standing.history) = (standing.inlets + 1, 0);
+        standing.inlets
+    }
+
+    /// Hands out none of a stream's batches below this number.
+    fn recall_below(&mut self, stream: usize, floor: Seq) {
+        let first_lent = self.lent.iter().filter(|lent| lent.stream == stream).find_map(|lent| lent.seq);
+        if first_lent.is_some_and(|seq| seq < floor) {
+            self.entries.clear();
+            self.ended = Some(End::Recalled);
+        }
+        self.recall_if(stream, |batch, _| batch.seq() < floor);
+    }
+
+    /// Drops a stream's first batch and all after it, if that batch and its arrival call for it.
+    fn recall_if(&mut self, stream: usize, is_due: impl FnOnce(&Batch, Time) -> bool) {
+        let own = self.entries.iter().filter(|(_, entry)| entry.stream == stream);
+        let mut batches = own.filter_map(|(turn, entry)| Some((*turn, entry.batch()?, entry.arrived)));
+        let Some((first, batch, _)) = batches.next().filter(|&(_, batch, arrived)| is_due(batch, arrived))
+        else {
+            return;
+        };
+        let standing = &mut self.streams[stream];
+        standing.resume = Some(api::Start::After { next: batch.seq(), history: batch.follows() });
+        standing.reported = standing.reported.map(short_of_live);
+        self.entries.retain(|(turn, entry)| entry.stream != stream || *turn < first);
+        self.recalled.push(stream);
+    }
+
     fn push(&mut self, mut entry: Entry) {
+        let is_recalled = self.recalled.contains(&entry.stream);
         let standing = &mut self.streams[entry.stream];
         let history = std::mem::take(&mut standing.history);
         match entry.delivery {
+            Delivery::State(state) if is_recalled => standing.reported = Some(short_of_live(state)),
+            _ if is_recalled => {}
             Delivery::Begin(_) if standing.resume.is_some() => {}
             Delivery::Begin(next) => {
                 (standing.begin, standing.resume) =
@@ -261,14 +336,19 @@ impl Shared {
             return None;
         };
         let (turn, entry) = self.entries.remove(place)?;
-        self.lent.extend((take == Take::Lend).then_some((turn, entry.arrived)));
+        let lent =
+            Lent { turn, arrived: entry.arrived, stream: entry.stream, seq: entry.batch().map(Batch::seq) };
+        self.lent.extend((take == Take::Lend).then_some(lent));
         Some(entry)
     }
 
     /// The turn and the arrival of the next thing that the reader has to read.
     fn unread(&self) -> Option<(u64, Time)> {
         let ready = || self.entries.iter().find(|(_, it)| self.streams[it.stream].ages.held_until.is_none());
-        self.lent.front().copied().or_else(|| ready().map(|(turn, entry)| (*turn, entry.arrived)))
+        self.lent
+            .front()
+            .map(|lent| (lent.turn, lent.arrived))
+            .or_else(|| ready().map(|(turn, entry)| (*turn, entry.arrived)))
     }
 
     /// Streams share the queue, so a reader that is late with one is behind in all.
@@ -294,20 +374,29 @@ impl Shared {
                 };
                 (standing.told.replace(state) != Some(state)).then_some(Delivery::State(state))
             })?;
-            Some(Entry { stream, delivery, arrived: now, history: history.unwrap_or_default() })
+            Some(Entry::new(stream, delivery, now, history.unwrap_or_default()))
         })
     }
+}
+
+fn short_of_live(state: StreamState) -> StreamState {
+    if state == StreamState::Live { StreamState::Behind } else { state }
 }
 
 /// One subscription's way into the queue. Its lane drops it at the end.
 pub struct Inlet {
     queue: Queue,
     stream: usize,
+    number: u64,
 }
 
 impl Inlet {
     pub fn new(queue: &Queue, stream: usize) -> Self {
-        Self { queue: queue.clone(), stream }
+        Self { queue: queue.clone(), stream, number: queue.lock().retire_inlet(stream) }
+    }
+
+    fn is_current(&self, shared: &Shared) -> bool {
+        shared.streams[self.stream].inlets == self.number
     }
 
     pub fn push(&self, answer: Answer, arrived: Time) {
@@ -318,9 +407,16 @@ impl Inlet {
                 return shared.tie(self.stream, ties.clone());
             }
         }
+        // Leases and ties keep coming, so this runs though the reader is stopped.
+        if Charge::is_excessive() {
+            self.queue
+                .update(|shared| shared.recall_if(self.stream, |_, queued| arrived.since(queued) >= BEHIND));
+        }
         self.queue.update(|shared| match answer {
-            Answer::Delivery(delivery) => {
-                shared.push(Entry { stream: self.stream, delivery, arrived, history: 0 })
+            _ if !self.is_current(shared) => {}
+            Answer::Delivery(delivery) => shared.push(Entry::new(self.stream, delivery, arrived, 0)),
+            Answer::Cancelled { before, .. } | Answer::Outlived(before) => {
+                shared.recall_below(self.stream, before)
             }
             Answer::History(history) => shared.streams[self.stream].history = history,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
@@ -340,7 +436,10 @@ impl Inlet {
 
 impl Drop for Inlet {
     fn drop(&mut self) {
-        self.queue.update(|shared| shared.closed.push(self.stream));
+        self.queue.update(|shared| {
+            let closed = self.is_current(shared).then_some(self.stream);
+            shared.closed.extend(closed);
+        });
     }
 }
 
@@ -350,7 +449,7 @@ mod tests {
 
     use bytes::Bytes;
     use rankcast_topology::{Sample, StreamId};
-    use rankcast_wire::{Batch, Flight, FlightHeader, Hashed, Tie, api::Publish};
+    use rankcast_wire::{Flight, FlightHeader, Hashed, Tie, api::Publish};
 
     use super::*;
 
@@ -407,7 +506,8 @@ mod tests {
 
     fn add(queue: &Queue) -> Inlet {
         queue.add_stream(Time(0));
-        Inlet::new(queue, queue.lock().streams.len() - 1)
+        let stream = queue.lock().streams.len() - 1;
+        Inlet::new(queue, stream)
     }
 
     #[test]

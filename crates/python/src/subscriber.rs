@@ -122,7 +122,9 @@ impl<'py> IntoPyObject<'py> for Event {
         let stream = self.event.stream;
         Ok(match self.event.kind {
             Kind::Begin(at) => record!(py, "Begin" { stream: stream, position: from_position(py, &at)? }),
-            Kind::MayRepeat => record!(py, "MayRepeat" { stream: stream }),
+            Kind::MayRepeat => {
+                record!(py, "MayRepeat" { stream: stream, position: from_position(py, &self.after)? })
+            }
             Kind::NewConsumer => record!(py, "NewConsumer" { stream: stream }),
             Kind::Passed(seqs) => record!(py, "Passed" {
                 stream: stream,

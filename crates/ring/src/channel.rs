@@ -158,6 +158,11 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// Whether the next poll only lets other tasks run, and does not look for a message.
+    pub fn is_yielding(&self) -> bool {
+        self.taken >= TURN_BYTES
+    }
+
     /// The next message, or `None` after the last of a sender that is gone.
     pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let (taken, mut is_announced) = (std::mem::take(&mut self.taken), false);

@@ -18,6 +18,7 @@ use crate::{
     consumers,
     lanes::{ask, failure, own_stream},
     publish::{self, Publisher, check_sent},
+    quotas::Quotas,
     sessions::Sessions,
     subscribe,
     terms::Terms,
@@ -34,29 +35,45 @@ pub struct Calls {
     sessions: Arc<Sessions>,
     tied: TiedCalls,
     terms: Terms,
+    quotas: Quotas,
 }
 
 impl Calls {
     pub fn new(node: Handle, connections: Connections) -> Self {
         let sessions = Arc::new(Sessions::new(connections));
-        Self { terms: Terms::follow(&node, &sessions), node, sessions, tied: TiedCalls::default() }
+        Self {
+            terms: Terms::follow(&node, &sessions),
+            node,
+            sessions,
+            tied: TiedCalls::default(),
+            quotas: Quotas::default(),
+        }
     }
 
     pub async fn open_publish(
         &self,
+        client: &Identity,
         connection: Connection,
         requests: Requests<proto::PublishRequest>,
     ) -> Result<<Self as Rankcast>::PublishStream, Status> {
-        publish::open(&self.node, &self.sessions, connection, requests).await
+        publish::open(&self.node, &self.sessions, connection, self.quotas.open(&self.node, client)?, requests)
+            .await
     }
 
-    /// A call of `Consume` has an `owner`.
     pub async fn open_subscribe(
         &self,
-        owner: Option<&Identity>,
+        client: &Identity,
+        consumes: bool,
         requests: Requests<proto::SubscribeRequest>,
     ) -> Result<<Self as Rankcast>::SubscribeStream, Status> {
-        subscribe::open(&self.node, &self.tied, owner, requests).await
+        subscribe::open(
+            &self.node,
+            &self.tied,
+            consumes.then_some(client),
+            self.quotas.open(&self.node, client)?,
+            requests,
+        )
+        .await
     }
 }
 
@@ -89,12 +106,17 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Reply<Self::PublishStream> {
-        let connection = Connection::of(&request)?;
-        self.open_publish(connection, request.into_inner().boxed()).await.map(Response::new)
+        let (client, connection) = (caller(&request)?.clone(), Connection::of(&request)?);
+        self.open_publish(&client, connection, request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn await_writer(&self, request: Request<proto::AwaitWriterRequest>) -> Reply<proto::Term> {
-        self.terms.after(&self.node, request.into_inner()).await.map(Response::new)
+        let (connection, request) = (Connection::of(&request)?, request.into_inner());
+        if let Some(ticket) = request.ticket {
+            let named = proto::Publisher { stream: request.stream.clone(), id: request.id.clone() };
+            self.sessions.note_waiting(connection, Publisher::new(&self.node, named)?.id, ticket);
+        }
+        self.terms.after(&self.node, request).await.map(Response::new)
     }
 
     async fn get_outcome(&self, request: Request<proto::OutcomeRequest>) -> Reply<proto::Outcome> {
@@ -133,7 +155,8 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        self.open_subscribe(None, request.into_inner().boxed()).await.map(Response::new)
+        let client = caller(&request)?.clone();
+        self.open_subscribe(&client, false, request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn consume(
@@ -141,7 +164,7 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::ConsumeStream> {
         let owner = caller(&request)?.clone();
-        self.open_subscribe(Some(&owner), request.into_inner().boxed()).await.map(Response::new)
+        self.open_subscribe(&owner, true, request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn get_ties(&self, request: Request<proto::TiesRequest>) -> Reply<proto::TiesReply> {

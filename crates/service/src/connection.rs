@@ -75,6 +75,10 @@ impl Connection {
         request.extensions().get().cloned().ok_or_else(|| Status::internal("the call has no connection"))
     }
 
+    pub fn is_open(&self) -> bool {
+        self.presence.strong_count() > 0
+    }
+
     pub fn is(&self, other: &Self) -> bool {
         self.accepted == other.accepted
     }

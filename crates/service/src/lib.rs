@@ -14,6 +14,7 @@ mod listen;
 mod outstanding;
 mod progress;
 mod publish;
+mod quotas;
 mod readings;
 mod respites;
 mod rings;

@@ -23,6 +23,7 @@ use crate::{
     lanes::{ask, failure, own_stream, submit},
     outstanding::in_order,
     progress::{Owed, Replies, with_progress},
+    quotas::Quota,
     sessions::{Session, Sessions},
 };
 
@@ -45,6 +46,7 @@ pub async fn open(
     node: &Handle,
     sessions: &Arc<Sessions>,
     connection: Connection,
+    quota: Quota,
     mut requests: Requests<proto::PublishRequest>,
 ) -> Result<Replies, Status> {
     let may_open = connection.clone().begin_call();
@@ -62,7 +64,7 @@ pub async fn open(
     let offers = stream::iter(first.map(Ok)).chain(requests.map_ok(|request| request.offers));
     let offers = offers.inspect_ok(move |offers| asked.asked(offers.len()));
     let (offers, reading) =
-        stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
+        stream::abortable(offers.map(move |offers| one_by_one(offers?, &quota)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, connection, reading)?;
     let sessions = Arc::clone(sessions);
     let replies = async move { answer(publisher, &sessions, session, offers, check_first).await };
@@ -74,6 +76,19 @@ pub async fn open(
     } else {
         replies
     })
+}
+
+/// A request's offers, which count against the client's quota until the last has been taken.
+fn one_by_one(
+    offers: Vec<proto::Offer>,
+    quota: &Quota,
+) -> Result<impl Stream<Item = Result<proto::Offer, Status>> + use<>, Status> {
+    let contents = offers.iter().map(|offer| offer.payload.len() + names_weight(&offer.to)).sum::<usize>();
+    let held = quota.hold(size_of_val(&*offers) + contents)?;
+    Ok(stream::iter(offers).map(move |offer| {
+        let _held = &held;
+        Ok(offer)
+    }))
 }
 
 /// Finds where the publisher's numbering stands, and returns that and the outcomes of its offers.

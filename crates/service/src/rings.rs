@@ -49,11 +49,12 @@ pub async fn serve(
     anyhow::ensure!(matches!(&*method, "Publish" | "Subscribe" | "Consume"));
     let ((sender, receiver), on_lane) = (offer.accept()?, Arc::default());
     if method == "Publish" {
-        Ok(answer(calls.open_publish(connection, requests(receiver, on_lane)).await, sender, None).await?)
+        Ok(answer(calls.open_publish(&who, connection, requests(receiver, on_lane)).await, sender, None)
+            .await?)
     } else {
-        let (owner, requests) =
-            ((method == "Consume").then_some(&who), requests(receiver, Arc::clone(&on_lane)));
-        Ok(answer(calls.open_subscribe(owner, requests).await, sender, Some(on_lane)).await?)
+        let requests = requests(receiver, Arc::clone(&on_lane));
+        Ok(answer(calls.open_subscribe(&who, method == "Consume", requests).await, sender, Some(on_lane))
+            .await?)
     }
 }
 

@@ -27,6 +27,8 @@ use crate::{
 
 pub struct Sessions {
     open: Mutex<BTreeMap<String, Weak<Session>>>,
+    /// The programs that wait for this source to become the writer, one for each connection.
+    waiting: Mutex<Vec<(Connection, String, Ticket)>>,
     first_calls: AtomicU64,
     connections: Connections,
     takeovers: Mutex<Takeovers>,
@@ -101,11 +103,19 @@ impl Sessions {
     pub fn new(connections: Connections) -> Self {
         Self {
             open: Mutex::default(),
+            waiting: Mutex::default(),
             first_calls: AtomicU64::default(),
             connections,
             takeovers: Mutex::default(),
             respites: Respites::default(),
         }
+    }
+
+    /// Takes note of a program that may have opened at another source, for as long as its connection lasts.
+    pub fn note_waiting(&self, connection: Connection, id: String, ticket: proto::Ticket) {
+        let mut waiting = lock(&self.waiting);
+        waiting.retain(|(other, ..)| other.is_open() && !other.is(&connection));
+        waiting.push((connection, id, (ticket.epoch, ticket.count)));
     }
 
     /// Makes a call its publisher's only one, unless it is the return of a program that has been replaced.
@@ -120,6 +130,13 @@ impl Sessions {
             (None, None) => Program::New { count: self.first_calls.fetch_add(1, Relaxed) },
             (ticket, seen) => Program::Returning { ticket, seen: seen.unwrap_or(0) },
         };
+        if let Program::Returning { ticket: Some(own), .. } = program
+            && lock(&self.waiting)
+                .iter()
+                .any(|(line, other, ticket)| line.is_open() && other == id && *ticket > own)
+        {
+            return Err(shared_id(id));
+        }
         let mut sessions = lock(&self.open);
         sessions.retain(|_, session| session.strong_count() > 0);
         if let Some(earlier) = sessions.get(id).and_then(Weak::upgrade) {

@@ -2,8 +2,9 @@
 //! credit follows the client's reading. A client that gives a window of its own is always sent states.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures_util::{
@@ -14,7 +15,7 @@ use prost::Message;
 use rankcast_client::{
     clock::PeerClock,
     proto::{self, event, gap},
-    transport::EVENT_BYTES,
+    transport::{EVENT_BYTES, RECALLED},
 };
 use rankcast_embed::{Delivery, Event, Feed, FeedOptions, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
@@ -29,6 +30,7 @@ use crate::{
     bundle::BUNDLE_BYTES,
     calls::Requests,
     consumers::{self, Consuming},
+    quotas::Quota,
     readings,
     ties::{ClientTies, TiedCalls},
 };
@@ -40,6 +42,7 @@ pub async fn open(
     node: &Handle,
     tied: &TiedCalls,
     owner: Option<&Identity>,
+    quota: Quota,
     mut requests: Requests<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
     let mut first = requests.try_next().await?.unwrap_or_default();
@@ -54,6 +57,8 @@ pub async fn open(
         wait_for_missing: first.wait_for_missing,
         timely: first.timely,
         omit_unvouched: !first.all_gaps,
+        // A consumer may start at a position that its last holder reached meanwhile.
+        waited: Duration::from_millis(if owner.is_some() { 0 } else { first.waited_ms.into() }),
     };
     let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
         .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
@@ -75,6 +80,8 @@ pub async fn open(
         passed: first.passed,
         end: None,
         owed,
+        heard_us: first.clock_us,
+        _quota: quota,
     };
     let replies = attended::replies(call, Call::poll_reply, |call, context| {
         if let Err(end) = call.take_requests(context) {
@@ -102,6 +109,9 @@ struct Call {
     end: Option<Status>,
     /// Whether a request waits for a reply.
     owed: bool,
+    /// The clock in the last request.
+    heard_us: u64,
+    _quota: Quota,
 }
 
 impl Call {
@@ -110,7 +120,8 @@ impl Call {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
             self.ties.iter_mut().for_each(|ties| ties.hear(request.clock_us, now()));
-            for stream in &request.leave {
+            self.heard_us = request.clock_us;
+            for stream in &self.own_streams(&request.leave) {
                 self.feed.leave(stream);
                 self.consuming.iter_mut().for_each(|consuming| consuming.leave(stream));
             }
@@ -161,6 +172,9 @@ impl Call {
                 Poll::Ready(Ok(event)) => {
                     to_proto(event, &self.feed, as_of_us, self.headers, self.ties.is_some())
                 }
+                Poll::Ready(Err(_)) if self.feed.is_recalled() => {
+                    return Poll::Ready(Err(Status::unavailable(RECALLED)));
+                }
                 Poll::Ready(Err(error)) if events.is_empty() => {
                     return Poll::Ready(Err(Consuming::advise(self.consuming.as_ref(), status(error))));
                 }
@@ -185,11 +199,23 @@ impl Call {
         Poll::Ready(Ok(proto::SubscribeReply {
             events,
             as_of_us: self.window.as_ref().map(|_| as_of_us),
+            heard_us: self.window.as_ref().map(|_| self.heard_us),
             leases,
             missing,
             receiver: self.receiver.take().unwrap_or_default(),
             ties,
         }))
+    }
+
+    /// The call's streams that are among these names.
+    fn own_streams(&self, names: &[String]) -> Vec<String> {
+        let names: HashSet<_> = names.iter().map(String::as_str).collect();
+        self.feed
+            .leases()
+            .map(|(stream, _)| stream)
+            .filter(|stream| names.contains(stream))
+            .map(Into::into)
+            .collect()
     }
 
     /// Each names a moment on the client's clock, so no delay on its way can lengthen it.

@@ -138,6 +138,8 @@ impl Digest {
 pub enum Start {
     /// At this number. Unless that is 1, the first gap is [`GapCause::Unvouched`].
     At(Seq),
+    /// Like `At`, for a subscriber that has been trying to start there for this long.
+    AtSince(Seq, std::time::Duration),
     /// At this number, for a subscriber that has been there. It fails if the stream has since been given another
     /// history.
     After {
@@ -190,6 +192,9 @@ pub enum Answer {
     /// To a subscription: operators have expired all batches below this number, so whoever holds any back must not hand
     /// them on. It comes again with the `notice` for their gap, once the log has signed one. Each replaces the last.
     Cancelled { before: Seq, notice: Option<Bytes> },
+    /// To a timely subscription: the batches below this number have outlived the retention time, so whoever holds any back
+    /// must not hand them on.
+    Outlived(Seq),
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

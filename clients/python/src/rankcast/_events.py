@@ -72,10 +72,11 @@ class _Marked:
 
 @dataclass(frozen=True, slots=True)
 class MayRepeat:
-    """A listed receiver has not answered, and may hold a further position than the `Begin` that follows. So
+    """A listed receiver has not answered, and may hold a further position than the `Begin` just before. So
     batches that the consumer has acknowledged may come again."""
 
     stream: str
+    position: Position
 
 
 @dataclass(frozen=True, slots=True)

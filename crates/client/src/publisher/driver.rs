@@ -107,7 +107,7 @@ impl Driver {
         self.committed.get_or_insert(request);
         self.ticket = self.ticket.or(call.ticket);
         self.lookout.opened(self.sources.place(), call.term.clone());
-        self.lookout.post(self.sources.all(), &self.publisher.stream);
+        self.lookout.post(self.sources.all(), &self.publisher, self.ticket);
         if self.offered.is_empty() {
             (self.cause, self.warned) = (None, false);
             self.countdown.restart();
@@ -117,7 +117,7 @@ impl Driver {
 
     /// Opens a call at a later writer if one is known, and else at the current source.
     async fn call(&mut self) -> Result<Call, Error> {
-        self.lookout.post(self.sources.all(), &self.publisher.stream);
+        self.lookout.post(self.sources.all(), &self.publisher, self.ticket);
         self.lookout.take_writer().into_iter().for_each(|writer| self.sources.go_to(writer));
         let (source, to_notice) = (self.sources.current()?.clone(), self.to_notice());
         let mut client = self.step(Client::connect_with(&source, to_notice)).await?;

@@ -20,6 +20,8 @@ type News = (usize, proto::Term);
 #[derive(Default)]
 pub(super) struct Lookout {
     calls: Option<(JoinSet<()>, mpsc::Receiver<News>)>,
+    /// The ticket that they show.
+    ticket: Option<proto::Ticket>,
     /// The source at which the publisher last opened a call, and its deployment.
     home: Option<(usize, String)>,
     /// The latest epoch that it has heard of.
@@ -29,12 +31,24 @@ pub(super) struct Lookout {
 }
 
 impl Lookout {
-    /// Starts the calls, unless it has.
-    pub fn post(&mut self, sources: &[Endpoint], stream: &str) {
-        if self.calls.is_none() && sources.len() > 1 && !stream.is_empty() {
-            let (tell, news) = mpsc::channel(1);
-            let call =
-                |(place, source): (_, &Endpoint)| wait_at(place, source.clone(), stream.into(), tell.clone());
+    /// Starts the calls, unless it has with this ticket. That keeps a program which this one has replaced from
+    /// returning at another source.
+    pub fn post(
+        &mut self,
+        sources: &[Endpoint],
+        publisher: &proto::Publisher,
+        ticket: Option<proto::Ticket>,
+    ) {
+        if (self.calls.is_none() || self.ticket != ticket)
+            && sources.len() > 1
+            && !publisher.stream.is_empty()
+        {
+            let ((tell, news), proto::Publisher { stream, id }) = (mpsc::channel(1), publisher.clone());
+            let request = proto::AwaitWriterRequest { stream, after: 0, id, ticket };
+            let call = |(place, source): (_, &Endpoint)| {
+                wait_at(place, source.clone(), request.clone(), tell.clone())
+            };
+            self.ticket = ticket;
             self.calls = Some((sources.iter().enumerate().map(call).collect(), news));
         }
     }
@@ -74,16 +88,19 @@ impl Lookout {
     }
 }
 
-async fn wait_at(place: usize, source: Endpoint, stream: String, tell: mpsc::Sender<News>) {
-    let mut after = 0;
+async fn wait_at(
+    place: usize,
+    source: Endpoint,
+    mut request: proto::AwaitWriterRequest,
+    tell: mpsc::Sender<News>,
+) {
     sleep(FIRST_WAIT).await;
     loop {
         let mut follow = async || -> Result<std::convert::Infallible, Error> {
             let mut client = Client::connect(&source).await?;
             loop {
-                let request = proto::AwaitWriterRequest { stream: stream.clone(), after };
-                let term = client.0.await_writer(request).await?.into_inner();
-                after = term.epoch;
+                let term = client.0.await_writer(request.clone()).await?.into_inner();
+                request.after = term.epoch;
                 let _ = tell.send((place, term)).await;
             }
         };

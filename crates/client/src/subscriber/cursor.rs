@@ -34,6 +34,15 @@ impl Cursor {
         self.start.clone()
     }
 
+    /// At least how long its start has been asked for in vain, by any machine's clock.
+    pub fn waited_ms(&self) -> u32 {
+        let waited = self
+            .asked
+            .filter(|_| !self.begun)
+            .map_or(Duration::ZERO, |asked| clock::now().saturating_sub(asked));
+        (waited - waited / 500).as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
     /// When a stream that has had no state is to be taken for silent.
     pub fn silent_from(&mut self, now: Duration) -> Option<Duration> {
         let due = self.asked.filter(|_| self.state.is_none())? + TO_FIRST_STATE;

@@ -4,6 +4,7 @@ mod ages;
 mod consumer;
 mod cursor;
 mod detour;
+mod homing;
 mod intake;
 mod ledger;
 mod reading;

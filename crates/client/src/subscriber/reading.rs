@@ -7,7 +7,7 @@ use std::{collections::VecDeque, pin::Pin, time::Duration};
 
 use tokio::time::{Instant, timeout};
 
-use super::{Consumer, cursor::Cursor, intake::Intake};
+use super::{Consumer, cursor::Cursor, homing::Homing, intake::Intake};
 use crate::{Error, Event, Kind, Start, State, clock, endpoint::Rotation, proto};
 
 /// How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch from the
@@ -33,6 +33,7 @@ pub(super) struct Reading {
     /// Whether a refusal has been logged since it was last taken.
     warned: bool,
     call: Call,
+    homing: Homing,
     /// Events of the subscriber's own making.
     notices: VecDeque<Event>,
 }
@@ -67,6 +68,7 @@ impl Reading {
             is_optional: false,
             warned: false,
             call: Call::Due(Instant::now()),
+            homing: Homing::default(),
             notices: VecDeque::new(),
         }
     }
@@ -129,6 +131,7 @@ impl Reading {
     /// Gives up a call that has failed, and returns the error if no other can do better.
     fn recover(&mut self, error: Error) -> Result<(), Error> {
         match error {
+            error if error.is_recall() => self.call = Call::Due(Instant::now()),
             Error::Unavailable(reason) => {
                 // This one may take it when it is back, unless nothing shows that any would.
                 self.refusals = if self.accepted { 0 } else { self.refusals };
@@ -160,6 +163,7 @@ impl Reading {
         self.consumer.iter().try_for_each(Consumer::check_held)?;
         let first = proto::SubscribeRequest {
             starts: self.cursors.iter_mut().map(|cursor| cursor.ask().into()).collect(),
+            waited_ms: self.cursors.iter().map(Cursor::waited_ms).min().unwrap_or(0),
             headers: self.headers,
             timely: self.timely,
             all_gaps: true,
@@ -182,6 +186,8 @@ impl Reading {
         if let Call::Opening(opening) = &mut self.call {
             self.call = Call::Open(Box::new(opening.await?));
             (self.accepted, self.refusals, self.warned) = (true, 0, false);
+            let home = self.receivers.all().first().filter(|_| self.receivers.place() > 0);
+            self.homing.watch(home, self.cursors.iter().map(|cursor| cursor.start.stream()));
         }
         let Call::Open(intake) = &mut self.call else { unreachable!("a call that is due is opened first") };
         Ok(intake)
@@ -190,8 +196,17 @@ impl Reading {
     /// The call's next event, if that is news.
     async fn read(&mut self, batches: bool) -> Result<Option<Event>, Error> {
         let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
-        let event = self.intake().await?.next(batches, live).await?;
-        self.take(event)
+        self.intake().await?;
+        let Call::Open(intake) = &mut self.call else { unreachable!("it has just opened") };
+        tokio::select! {
+            biased;
+            () = self.homing.due() => {
+                self.receivers.go_to(0);
+                self.call = Call::Due(Instant::now());
+                Ok(None)
+            }
+            event = intake.next(batches, live) => self.take(event?),
+        }
     }
 
     /// Moves past an event, and returns it if it is news.
@@ -217,9 +232,9 @@ impl Reading {
             cursor.start = Start::At(position.clone());
             consumer.begin(position.clone());
             if matches!(&self.call, Call::Open(intake) if intake.may_repeat) {
-                self.notices.push_back(Event { stream: event.stream.clone(), kind: Kind::MayRepeat });
+                let notice = Event { stream: event.stream.clone(), kind: Kind::MayRepeat };
                 cursor.advance(&mut event.kind, history)?;
-                self.notices.push_back(event);
+                self.notices.extend([event, notice]);
                 return Ok(None);
             }
         }

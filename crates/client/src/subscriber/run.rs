@@ -5,7 +5,7 @@
 //!
 //! 1. A run reads only at a receiver that has accepted it.
 //! 2. A run that finds a higher rank at a receiver which has never accepted it raises its own above that, unless it has
-//!    begun to read and the other run is known to be younger.
+//!    begun to read and the other run may be younger.
 //! 3. Any other refusal of its current rank ends it.
 
 use std::{
@@ -59,7 +59,7 @@ enum Contact {
 
 impl Run {
     pub fn new(name: String, receivers: &[Endpoint]) -> Self {
-        let rank = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64).max(1);
+        let rank = wall_us().max(1);
         let contacts = vec![Contact::Untried; receivers.len()];
         Self {
             name,
@@ -151,7 +151,10 @@ impl Run {
     /// Rule 2.
     fn outrank(&self, rival: &proto::Holder) {
         let mut state = self.state();
-        let gives_way = state.has_held && rival.age_us.is_some_and(|age_us| age_us < self.age_us());
+        // A receiver that has restarted knows no age. Only a rank from the future then shows that a clock was wrong.
+        let may_be_younger =
+            rival.age_us.map_or(rival.started_us <= wall_us(), |age_us| age_us < self.age_us());
+        let gives_way = state.has_held && may_be_younger;
         if state.replaced.is_none() && !gives_way {
             state.rank = state.rank.max(rival.started_us.saturating_add(1));
         }
@@ -203,4 +206,8 @@ impl Run {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn wall_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }

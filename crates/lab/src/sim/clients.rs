@@ -319,7 +319,14 @@ impl Clients {
             (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) => {
                 return self.delivered(stage, (node, stream, reader), ticket, delivery);
             }
-            (_, Answer::Ties(_) | Answer::ClockLost | Answer::Cancelled { .. } | Answer::History(_)) => {
+            (
+                _,
+                Answer::Ties(_)
+                | Answer::ClockLost
+                | Answer::Cancelled { .. }
+                | Answer::Outlived(_)
+                | Answer::History(_),
+            ) => {
                 return;
             }
             _ => {}

@@ -36,7 +36,8 @@ impl Callers {
             | Answer::Lease(_)
             | Answer::Ties(_)
             | Answer::ClockLost
-            | Answer::Cancelled { .. },
+            | Answer::Cancelled { .. }
+            | Answer::Outlived(_),
         ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);

@@ -13,6 +13,7 @@ use rankcast_wire::{
 
 use super::{
     cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace,
+    timely::Lateness,
 };
 use crate::{
     fetch::{ASK_LIFE, Fetcher, Owner},
@@ -53,6 +54,7 @@ pub(super) struct Cursor {
     pub timely: bool,
     /// It takes no batch below this number, even one that is held or on its way. That is 0 unless it is timely.
     pub floor: Seq,
+    pub lateness: Lateness,
     /// What its client was last told of operators' orders to expire batches.
     cancelled: Cancelled,
     /// Whether it began at `oldest` or at a bare number, and has yet to be live.
@@ -110,6 +112,7 @@ impl Cursor {
             timely: false,
             replays: false,
             floor: 0,
+            lateness: Lateness::default(),
             cancelled: Cancelled::default(),
             age: None,
             expired: 0,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Age, Epoch, Generation, Seq, Time};
+use rankcast_wire::{Age, Epoch, Generation, Seq, Time, api::Start};
 
 use super::{clock::Clock, horizon::Horizon};
 use crate::fetch::{ASK_LIFE, Fetcher, Owner};
@@ -15,6 +15,8 @@ const SLACK: Duration = Duration::from_millis(100);
 
 pub(super) struct Doubt {
     made: Time,
+    /// How long before that its subscriber had the position.
+    waited: Duration,
     /// Whether a fresh head has come since the log reached the position.
     pub answered: bool,
     /// When the log was found to have reached the position.
@@ -24,8 +26,9 @@ pub(super) struct Doubt {
 }
 
 impl Doubt {
-    pub fn new(made: Time) -> Self {
-        Self { made, answered: false, reached: None, previous: None }
+    pub fn new(made: Time, from: Start) -> Self {
+        let waited = if let Start::AtSince(_, waited) = from { waited } else { Duration::ZERO };
+        Self { made, waited, answered: false, reached: None, previous: None }
     }
 
     /// Takes the batch before the position.
@@ -44,14 +47,14 @@ impl Doubt {
     ) -> Option<bool> {
         let is_new = self.reached.is_none();
         let reached = *self.reached.get_or_insert(now);
-        if reached <= self.made + SLACK || seq == 1 || horizon.gap(seq - 1, false).is_some() {
+        if reached + self.waited <= self.made + SLACK || seq == 1 || horizon.gap(seq - 1, false).is_some() {
             return Some(false);
         }
         if is_new && self.previous.is_none() {
             fetcher.want(seq - 1, Owner::Node, now + ASK_LIFE);
         }
         match self.previous.map_or(Age::Awaited, |(epoch, stamp)| clock.ties().age(epoch, stamp, now)) {
-            Age::AtMost(age) => Some(self.made + SLACK + age < now),
+            Age::AtMost(age) => Some(self.made + SLACK + age < now + self.waited),
             Age::Unknown => Some(false),
             // With a fresh head and no source, no better tie is to come.
             Age::Awaited if self.previous.is_some() && self.answered && now >= clock.silent_from() => {

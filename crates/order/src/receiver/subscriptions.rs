@@ -22,7 +22,7 @@ use super::{
     losses::{Losses, Owed},
     opener::Opener,
     seen::Seen,
-    shares,
+    shares, timely,
 };
 use crate::{
     Head,
@@ -55,7 +55,7 @@ impl Pending {
     /// The position that it gave, with its history or 0.
     fn position(&self) -> Option<(Seq, History)> {
         match self.from {
-            Start::At(next) => Some((next, 0)),
+            Start::At(next) | Start::AtSince(next, _) => Some((next, 0)),
             Start::After { next, history } => Some((next, saved_history(history))),
             Start::Now | Start::Oldest => None,
         }
@@ -109,7 +109,7 @@ impl Subscriptions {
                 .chain(self.cursors.iter().map(|cursor| cursor.owner)),
         );
         let free = (0..MAX_SUBSCRIPTIONS).map(Owner::Subscription).find(|owner| !taken.contains(owner));
-        if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
+        if matches!(from, Start::At(0) | Start::AtSince(0, _) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
             let (oldest, awaits_writer, first_beat) = (horizon.oldest(), false, None);
@@ -123,7 +123,7 @@ impl Subscriptions {
                 oldest,
                 awaits_writer,
                 first_beat,
-                doubt: Doubt::new(out.now),
+                doubt: Doubt::new(out.now, from),
             });
         } else {
             fail(ticket, format!("{NO_ROOM}, as it has {MAX_SUBSCRIPTIONS}: end one first"), out);
@@ -157,12 +157,14 @@ impl Subscriptions {
                 Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
                 Start::Oldest => self.cursors.push(pending.begin(horizon.first(pending.timely), head, out)),
                 // `start_positions` starts it.
-                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
+                Start::At(seq) | Start::AtSince(seq, _) | Start::After { next: seq, .. }
+                    if seq <= horizon.next =>
+                {
                     self.pending.push_mut(Pending { awaits_writer: true, ..pending }).doubt.answered = true
                 }
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
                 _ if head.clock.is_none() => self.pending.push(Pending { awaits_writer: true, ..pending }),
-                Start::At(seq) | Start::After { next: seq, .. } => {
+                Start::At(seq) | Start::AtSince(seq, _) | Start::After { next: seq, .. } => {
                     let reason = format!(
                         "position {seq} is beyond the head, as the next batch will be number {}: \
                          check that the position is from this stream and this deployment",
@@ -321,10 +323,7 @@ impl Subscriptions {
         for cursor in &mut self.cursors {
             cursor.cancel(&self.cancelled, out);
             if cursor.timely {
-                // On a slow way, it would get nothing at all if it did not wait for what it had asked for in time.
-                let on_its_way = routes.batches_in(2 * (ASK_LIFE + routes.distance()));
-                let floor = horizon.first(true).saturating_sub(on_its_way).max(cursor.floor);
-                fetcher.release(cursor.owner, std::mem::replace(&mut cursor.floor, floor)..floor);
+                timely::raise_floor(cursor, horizon.first(true), fetcher, routes, out);
             }
             for (seqs, cause) in cursor.advance(
                 (routes.node, &routes.mesh, &mut self.opener),

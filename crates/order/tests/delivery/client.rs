@@ -78,7 +78,7 @@ impl Client {
         let delivery = match answer {
             Answer::Delivery(delivery) => delivery,
             Answer::Lease(until) => return self.leases.push(until),
-            Answer::History(_) => return,
+            Answer::History(_) | Answer::Outlived(_) => return,
             Answer::ClockLost => return self.recalls += 1,
             Answer::Ties(ties) => return self.ties = ties,
             Answer::Failed(reason) => return self.failed = Some(reason),

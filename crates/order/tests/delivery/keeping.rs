@@ -60,6 +60,21 @@ fn a_timely_subscriber_that_stalls_skips_what_its_receiver_still_holds() {
 }
 
 #[test]
+fn a_timely_subscriber_that_returns_takes_nothing_outlived_that_is_held_for_another() {
+    let mut world = keeping(&chain());
+    let stalled = world.subscribe_as("x", Start::At(1), false);
+    world.clients[stalled].reads = false;
+    world.load(50, 100, secs(4));
+    world.run(RETENTION + secs(30));
+    world.load(50, 100, secs(4));
+    let timely = world.subscribe_as("x", Start::At(1), true);
+    world.run(secs(2));
+    let timely = &world.clients[timely];
+    assert_eq!((timely.gaps.len(), timely.next), (1, world.log.extent.next));
+    assert!(timely.slowest(0) < RETENTION, "{:?}", timely.slowest(0));
+}
+
+#[test]
 fn oldest_is_the_first_batch_that_each_kind_of_subscriber_is_owed() {
     for source_dies in [false, true] {
         let mut world = keeping(&chain());

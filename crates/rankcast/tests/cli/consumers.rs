@@ -419,3 +419,63 @@ fn a_consumer_that_starts_at_a_fallback_which_takes_fewer_streams_goes_on_with_a
     eventually("the other", || file(&grid, "south", 2).exists());
     assert!(!file(&grid, "south", 1).exists());
 }
+
+#[test]
+fn a_command_that_leaves_a_child_running_is_answered_and_holds_up_no_other() {
+    let grid = running();
+    // The child ends with the test's folder at the latest.
+    grid.write(
+        "act",
+        "#!/bin/sh\necho done\n(while [ -e held ]; do sleep 0.1; done; echo more; echo child >> acted) &\n",
+    );
+    grid.write("held", "");
+    let _consumer = spawn(&grid, &format!("{CONSUME} --reply"));
+    for _ in 0..2 {
+        let replies = grid.pipe("publish source-1 --to receiver-1 --replies --timeout 50s", b"open");
+        assert!(String::from_utf8(replies).unwrap().contains("done"));
+    }
+    fs::remove_file(grid.path("held")).unwrap();
+    await_acted(&grid, "child");
+}
+
+#[test]
+fn a_consumer_starts_from_the_position_file_of_two_streams() {
+    let grid = crate::outages::two_streams();
+    let publish =
+        |word: &[u8]| [1, 2].map(|it| grid.pipe(&format!("publish source-{it} --timeout 50s"), word));
+    publish(b"before");
+    grid.ok("subscribe receiver-1 --from oldest --position at --count 2");
+    publish(b"after");
+    let from = grid.read("at");
+    assert_eq!(
+        grid.ok(&format!("subscribe receiver-1 --consumer c --exec cat --count 2 --from {from}")),
+        "afterafter"
+    );
+}
+
+#[test]
+fn a_power_cut_leaves_no_first_lines_of_a_batch_in_the_output() {
+    let grid = Grid::running();
+    let subscribe = |more: &str| {
+        let out = fs::File::options().create(true).append(true).open(grid.path("out")).unwrap();
+        Running(
+            grid.command(&format!("subscribe receiver-1 --from oldest --position at{more}"))
+                .stdout(out)
+                .spawn()
+                .unwrap(),
+        )
+    };
+    let publish = |batch: &[u8]| grid.pipe("publish source-1 --timeout 50s", batch);
+    publish(b"one\ntwo\n");
+    let subscriber = subscribe("");
+    eventually("the save", || fs::read_to_string(grid.path("at")).is_ok_and(|it| it.ends_with("/2\n")));
+    drop(subscriber);
+    publish(b"three\nfour\n");
+    publish(b"five\n");
+    // The disk kept a part of the next write, and not the note of it.
+    grid.write("out", "one\ntwo\nthree\n");
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    grid.write("at.lock", grid.read("at.lock").replace(boot.trim(), "earlier"));
+    assert!(subscribe(" --count 2").wait().success());
+    assert_eq!(grid.read("out"), "one\ntwo\nthree\nfour\nfive\n");
+}

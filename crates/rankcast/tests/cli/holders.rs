@@ -165,3 +165,22 @@ fn a_consumer_begins_at_now_only_once_that_place_is_on_a_disk() {
     grid.ok(&format!("{CONSUME} --from now --count 1"));
     assert_eq!(acted(&grid), "a");
 }
+
+#[test]
+fn a_replaced_run_gives_way_at_a_restarted_fallback_that_it_never_reached() {
+    let mut grid = running();
+    grid.kill("receiver-2");
+    let mut old = spawn(&grid, AT_BOTH);
+    grid.publish("a");
+    await_position(&grid, "receiver-1", 2);
+    old.signal(Signal::STOP);
+    grid.kill("receiver-1");
+    grid.start("receiver-2");
+    grid.publish("b");
+    grid.ok(&format!("{AT_BOTH} --count 2"));
+    acted(&grid);
+    grid.kill("receiver-2");
+    grid.start("receiver-2");
+    old.signal(Signal::CONT);
+    assert_eq!((old.wait().code(), &*acted(&grid)), (Some(1), ""));
+}

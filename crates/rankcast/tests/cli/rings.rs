@@ -18,7 +18,12 @@ fn calls(grid: &Grid, node: &str) -> usize {
 }
 
 /// Makes a call with one request.
-async fn call(grid: &Grid, node: &str, method: &str, request: &[u8]) -> std::io::Result<(Sender, Receiver)> {
+pub async fn call(
+    grid: &Grid,
+    node: &str,
+    method: &str,
+    request: &[u8],
+) -> std::io::Result<(Sender, Receiver)> {
     let socket = UnixStream::connect(ShortPath::new(&grid.path(node).join("ring.sock")).unwrap()).unwrap();
     let (mut sender, receiver) = rankcast_ring::connect(socket, method).await?;
     assert!(sender.try_send(request.len(), |bytes| bytes.copy_from_slice(request))?);

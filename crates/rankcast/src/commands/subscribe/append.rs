@@ -4,9 +4,10 @@
 //! never past that length, so whatever is cut off beyond it comes again.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::{FileExt, MetadataExt},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     time::Duration,
 };
 
@@ -22,20 +23,33 @@ const TO_SETTLE: Duration = Duration::from_millis(200);
 /// The first line of a note.
 const NOTE_BYTES: u64 = 69;
 
-pub struct Note(pub File);
+pub struct Note {
+    file: File,
+    /// Names this boot of the machine. What was not synced holds only within it.
+    boot: String,
+    /// Whether the disk shows that the output has a batch of several lines.
+    has_long_batches: AtomicBool,
+}
 
 impl Note {
+    pub fn new(file: File) -> Self {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into();
+        Self { file, boot, has_long_batches: false.into() }
+    }
+
     /// Cuts off what a run that crashed left of its last batch. Only lines show where a batch ends, and can lie among
     /// other programs' output. A file in any other format goes back to the noted length.
     pub fn repair(&self, file: &File, format: Format) -> Result<()> {
         let taken = "another subscriber with a position writes to this file; give each its own, or use --out";
         let lock = || fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).context(taken);
         lock()?;
-        let (note, len) = (io::read_to_string(&self.0).unwrap_or_default(), file.metadata()?.len());
+        let (note, len) = (io::read_to_string(&self.file).unwrap_or_default(), file.metadata()?.len());
         let mut words = note.strip_prefix(&identity(file)?).unwrap_or_default().split_whitespace();
         let (unit, mut number) = (words.next(), || words.next().and_then(|word| word.parse().ok()));
         if let Some(noted) = number().filter(|&noted| noted < len) {
             let whole = match number().zip(number()) {
+                // A power cut may have ended the file within any write since the last sync.
+                Some(_) if words.next().is_some_and(|boot| boot != self.boot) => Ok(noted),
                 _ if unit != Some("lines") => Ok(noted),
                 Some((start, end)) if (noted..len).contains(&start) && len < end => Ok(start),
                 _ => end_of_lines(noted, len),
@@ -49,15 +63,15 @@ impl Note {
         }
         // Closing the copy that was read has released the lock.
         lock()?;
-        self.0.set_len(NOTE_BYTES)?;
+        self.file.set_len(NOTE_BYTES)?;
         self.write(file, format, file.metadata()?.len())
     }
 
     /// It has one size, so that a full disk takes it too.
     pub fn write(&self, file: &File, format: Format, whole: u64) -> Result<()> {
         let unit = if matches!(format, Format::Raw | Format::Framed) { "bytes" } else { "lines" };
-        self.0.write_all_at(format!("{}{unit} {whole:20}\n", identity(file)?).as_bytes(), 0)?;
-        Ok(self.0.sync_all()?)
+        self.file.write_all_at(format!("{}{unit} {whole:20}\n", identity(file)?).as_bytes(), 0)?;
+        Ok(self.file.sync_all()?)
     }
 
     /// Notes where a write will lie, if a line's end in it need not be the end of one of its `records`.
@@ -66,12 +80,14 @@ impl Note {
             return Ok(());
         }
         let start = file.metadata()?.len();
-        self.0.write_all_at(format!("{start:20} {:20}\n", start + bytes.len() as u64).as_bytes(), NOTE_BYTES)
+        let line = format!("{start:20} {:20} {}\n", start + bytes.len() as u64, self.boot);
+        self.file.write_all_at(line.as_bytes(), NOTE_BYTES)?;
+        if self.has_long_batches.swap(true, SeqCst) { Ok(()) } else { self.file.sync_all() }
     }
 
     /// Says that the run has ended with its output whole.
     pub fn clear(&self) -> io::Result<()> {
-        self.0.write_all_at(b"-", 0)
+        self.file.write_all_at(b"-", 0)
     }
 }
 

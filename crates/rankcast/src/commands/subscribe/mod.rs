@@ -10,7 +10,7 @@ mod sink;
 mod socket;
 mod stdout;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rankcast_client::{Client, Endpoint, Position, Start, Subscriber};
@@ -39,7 +39,7 @@ pub struct Args {
     /// A stream to read [default: all that the receiver takes]
     #[arg(long = "stream", value_name = "STREAM")]
     streams: Vec<String>,
-    /// Where to start if no position is saved: oldest, now or DEPLOYMENT/STREAM/NUMBER
+    /// Where to start if no position is saved: oldest, now, or DEPLOYMENT/STREAM/NUMBER with a line for each stream
     #[arg(long, value_name = "START", value_parser = origin, required_unless_present_any = ["position", "consumer"])]
     from: Option<Origin>,
     /// Resume after the last batch that was acknowledged under this name, which the receivers keep. Needs --exec or
@@ -98,14 +98,19 @@ pub struct Args {
 enum Origin {
     Oldest,
     Now,
-    At(Position),
+    /// By [`key`].
+    At(BTreeMap<String, Position>),
 }
 
 fn origin(text: &str) -> Result<Origin, &'static str> {
     match text.to_lowercase().as_str() {
         "oldest" => Ok(Origin::Oldest),
         "now" => Ok(Origin::Now),
-        _ => text.parse().map(Origin::At).map_err(|_| "write oldest, now or DEPLOYMENT/STREAM/NUMBER"),
+        _ => position_file::parse(text, "--from")
+            .ok()
+            .filter(|it| !it.is_empty())
+            .map(Origin::At)
+            .ok_or("write oldest, now or DEPLOYMENT/STREAM/NUMBER, with one line for each stream"),
     }
 }
 
@@ -122,7 +127,9 @@ pub fn run(args: Args) -> Result<()> {
         let from = args.from.as_ref().or(args.consumer.as_ref().map(|_| &Origin::Oldest));
         let (streams, others) = match from {
             _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
-            Some(Origin::At(position)) => (vec![position.stream.clone()], Vec::new()),
+            Some(Origin::At(positions)) => {
+                (positions.values().map(|it| it.stream.clone()).collect(), Vec::new())
+            }
             _ => tokio::select! {
                 streams = streams_taken(&receivers, file.as_ref(), &args) => streams?,
                 () = &mut stop => return Ok(()),
@@ -145,7 +152,9 @@ fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> 
         (Some(script), ..) => Arc::new(Exec { script: script.clone() }),
         (_, Some(folder), consumer) => Arc::new(Folder::new(folder, file.is_some() || consumer.is_some())?),
         (.., Some(_)) => bail!("--consumer needs --exec CMD or --out FOLDER, to acknowledge batches"),
-        _ => Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note)).transpose()?)?),
+        _ => {
+            Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note::new)).transpose()?)?)
+        }
     })
 }
 
@@ -183,10 +192,11 @@ async fn streams_taken(
 }
 
 fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
-    Ok(match (saved.and_then(|file| file.positions.get(&key(&stream))), from) {
-        (Some(position), _) | (None, Some(Origin::At(position))) if key(&position.stream) == key(&stream) => {
-            Start::At(Position { stream, ..position.clone() })
-        }
+    let given = if let Some(Origin::At(positions)) = from { Some(positions) } else { None };
+    let position =
+        saved.map(|file| &file.positions).into_iter().chain(given).find_map(|it| it.get(&key(&stream)));
+    Ok(match (position, from) {
+        (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
         (None, Some(Origin::Oldest)) => Start::Oldest(stream),
         (None, Some(Origin::Now)) => Start::Now(stream),
         _ => bail!("stream {stream} has no position yet: add --from oldest or --from now"),

@@ -41,17 +41,7 @@ impl PositionFile {
         let text = if exists { text::read(path)?.text } else { String::new() };
         let remedy = "restore it, or delete it and give --from";
         ensure!(!exists || !text.trim().is_empty(), "{name} is empty, so its positions are lost: {remedy}");
-        let mut spellings = BTreeMap::new();
-        for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
-            let position: Position = line.parse().with_context(|| format!("{name}:{number}"))?;
-            if let Some(earlier) = spellings.insert(position.stream.clone(), position) {
-                bail!("{name}:{number}: stream {} has two positions; keep one", earlier.stream);
-            }
-        }
-        // Earlier releases kept a line for each spelling. All before the furthest has been written.
-        let mut saved: Vec<_> = spellings.into_values().collect();
-        saved.sort_by_key(|position| position.next);
-        let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
+        let positions = parse(&text, &name.to_string())?;
         Ok(Self { path: path.into(), positions, unsaved: false, lock })
     }
 
@@ -74,6 +64,21 @@ impl PositionFile {
         };
         std::mem::take(&mut self.unsaved).then_some(work)
     }
+}
+
+/// The positions in the text of this `name`, by [`key`].
+pub fn parse(text: &str, name: &str) -> Result<BTreeMap<String, Position>> {
+    let mut spellings = BTreeMap::new();
+    for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
+        let position: Position = line.parse().with_context(|| format!("{name}:{number}"))?;
+        if let Some(earlier) = spellings.insert(position.stream.clone(), position) {
+            bail!("{name}:{number}: stream {} has two positions; keep one", earlier.stream);
+        }
+    }
+    // Earlier releases kept a line for each spelling. All before the furthest has been written.
+    let mut saved: Vec<_> = spellings.into_values().collect();
+    saved.sort_by_key(|position| position.next);
+    Ok(saved.into_iter().map(|position| (key(&position.stream), position)).collect())
 }
 
 /// Saves in the room that the file has already. Blank lines cover the rest of it, so that one write does it all.
