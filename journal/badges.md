@@ -17,7 +17,7 @@ Only the last was built. The others were rejected on paper.
 | Ids that come from names, for all nodes | A group of 900 would take 5 KB in every batch, and sets that fit today would not. |
 | **Ids, and the badges of the highest 32** | A badge is the first 8 bytes of a receiver's first key. Two operators cannot give it to two machines, and the topology records it only once the key changes. |
 
-A badge passes from version to version by name, and failing that by key. So a replaced machine keeps it, and so does a renamed substation. No badge is given out twice.
+A badge passes from version to version by name, and failing that by key. So a replaced machine keeps it, and so does a renamed substation. No badge is given out twice. A receiver that a merge leaves out is remembered, as the runbook may have it added in the next version.
 The first design, 9f4d571d, went by key first. A tester (a model) showed that a spare which took a substation's place then delivered its own old commands, and passed over the substation's.
 
 ## Sets of over 32

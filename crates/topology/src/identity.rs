@@ -10,6 +10,9 @@ use crate::{Format, NodeId, PublicKey, Role, Topology, encode};
 /// Ids from here on come from names, and lower ones are counted.
 const FIRST_NAMED_ID: NodeId = NodeId(1 << 31);
 
+/// More than a region's substations, in about 30 KB.
+const MAX_LEFT_OUT: usize = 256;
+
 /// What a batch calls a receiver, from format 6: the start of its first key. It stays through new keys, names and ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Badge(pub [u8; 8]);
@@ -32,13 +35,15 @@ pub struct Identities {
     former: BTreeMap<NodeId, Option<Badge>>,
     /// The named ids of nodes that have been deleted.
     retired: BTreeSet<NodeId>,
+    /// The receivers that merges have left out, the latest first. One that comes back with its name and key is the same.
+    left_out: Vec<Member>,
     /// In the stand-in for a merge: the nodes of both sides.
     #[serde(skip)]
     merged: Vec<Member>,
 }
 
 /// A node, as one version knows it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Member {
     id: NodeId,
     /// In lower case.
@@ -99,6 +104,9 @@ impl Topology {
         own.merged = sides.into_iter().flat_map(Self::members).collect();
         let former = sides.into_iter().flat_map(|side| &side.extensions.identities.former);
         former.for_each(|(&id, &badge)| note_former(&mut own.former, id, badge));
+        own.left_out.extend(Vec::from_iter(
+            sides[1].extensions.identities.left_out.iter().filter(|it| !own.left_out.contains(it)).cloned(),
+        ));
         own.retired.extend(sides.into_iter().flat_map(|side| &side.extensions.identities.retired));
     }
 
@@ -139,7 +147,14 @@ impl Topology {
 
 /// Fills in who `topology`'s nodes were in `previous`.
 pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
-    let (before, mut now) = (previous.receiving_members(), topology.receiving_members());
+    let (mut before, mut now) = (previous.receiving_members(), topology.receiving_members());
+    let Identities { left_out, merged, .. } = &previous.extensions.identities;
+    let keys = BTreeMap::from_iter(now.iter().map(|member| (member.name.clone(), member.key)));
+    let candidates =
+        before.iter().filter(|_| !merged.is_empty() && topology.format >= Format::Five).chain(left_out);
+    let still_out =
+        candidates.filter(|it| !keys.contains_key(&it.name)).take(MAX_LEFT_OUT).cloned().collect();
+    before.extend(left_out.iter().filter(|it| keys.get(&it.name) == Some(&it.key)).cloned());
     let mut former = previous.extensions.identities.former.clone();
     for member in before.iter().filter(|it| it.is_badged && !topology.nodes.contains_key(&it.id)) {
         note_former(&mut former, member.id, Some(member.badge));
@@ -156,6 +171,7 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),
         retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),
         former,
+        left_out: still_out,
         merged: Vec::new(),
     };
 }

@@ -157,13 +157,27 @@ fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
 
 #[test]
 fn a_merge_keeps_the_key_of_a_source_that_it_adds_anew() {
-    // From format 6, no merge changes a source's id.
+    // From format 6, the two sides would not give out the same id.
     let mut first = sample();
     first.draft.format = Some(Format::Five);
     let first = first.mesh();
     let mut standby = sample().attach("spare", Role::Source, &["r1", "north-k1", "north-k2", "north-k3"]);
     standby.draft.streams[0].sources.push("spare".into());
     let (ours, theirs) = (standby.after(&first), sample().receiver("y", &["r2"]).after(&first));
+    let signer = (ours.node_named("spare").unwrap(), key("spare"));
+    for base in [ours.merged_with(&theirs), theirs.merged_with(&ours)] {
+        let merged = standby.draft.sign(Some(&base), &Sample::key("operator")).unwrap();
+        assert_ne!(merged.node_named("spare"), Some(signer.0));
+        assert_eq!(merged.streams.values().next().unwrap().former_keys, [signer]);
+        assert_eq!([&ours, &theirs].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
+    }
+}
+
+#[test]
+fn a_merge_keeps_the_key_of_a_source_that_it_brings_back_under_a_new_id() {
+    let standby = sample().standby("spare", &["r1"]);
+    let first = standby.after(&sample().mesh());
+    let (ours, theirs) = (standby.after(&first), sample().after(&first));
     let signer = (ours.node_named("spare").unwrap(), key("spare"));
     for base in [ours.merged_with(&theirs), theirs.merged_with(&ours)] {
         let merged = standby.draft.sign(Some(&base), &Sample::key("operator")).unwrap();

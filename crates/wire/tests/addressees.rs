@@ -181,3 +181,16 @@ fn an_abandoned_version_that_lingers_puts_no_new_batch_of_format_5_in_doubt() {
         [Some(true), Some(false)]
     );
 }
+
+#[test]
+fn a_receiver_that_a_merge_leaves_for_the_next_version_passes_over_none_of_its_commands() {
+    for (format, expected) in [(Format::Six, Some(true)), (Format::Five, None)] {
+        let (sample, base) = first(format, 1);
+        let mut grown = sample.clone();
+        add(&mut grown, "west", "west");
+        let (west, east) = (sign(&grown, Some(&base)), sign(&sample.clone().link("r", "far"), Some(&base)));
+        let next = sign(&grown, Some(&sign(&sample, Some(&west.merged_with(&east)))));
+        assert_eq!(address(&west, "west").0.include(next.node_named("west").unwrap(), &next), expected);
+        assert!(sign(&grown, Some(&next)).says_the_same_as(&next));
+    }
+}
