@@ -114,7 +114,7 @@ impl Client {
         publisher: proto::Publisher,
         instance: u64,
         batches: impl Stream<Item = Bytes>,
-        mut last: Option<proto::Offer>,
+        mut last_to: Vec<String>,
     ) -> Result<(), Error> {
         let (requests, outgoing) = mpsc::channel(1);
         let give = async move {
@@ -128,7 +128,7 @@ impl Client {
                         publisher: publisher.take(),
                         payloads,
                         instance: Some(instance),
-                        last: last.take(),
+                        last_to: std::mem::take(&mut last_to),
                     })
                     .await
                     .is_ok();

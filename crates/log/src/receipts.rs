@@ -1,4 +1,4 @@
-//! Which requests a flight's batches were. A keeper holds this for every unexpired flight, so a batch takes 16 B of it.
+//! Which requests a flight's batches were. A keeper holds this for every unexpired flight, so a batch takes 12 to 20 B of it.
 
 use std::{collections::BTreeMap, fmt};
 

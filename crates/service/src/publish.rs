@@ -155,7 +155,7 @@ pub async fn check_sent(
     let publisher =
         Publisher::new(node, request.as_mut().and_then(|it| it.publisher.take()).unwrap_or_default())?;
     let own = request.as_ref().and_then(|it| it.instance);
-    let given_last = request.as_mut().and_then(|it| it.last.take());
+    let last_to = request.as_mut().map(|it| std::mem::take(&mut it.last_to)).unwrap_or_default();
     let was_sealed = node.mesh().sealed_since(publisher.stream) > 0;
     let keys = if was_sealed { publisher.numbering().await?.digest_keys } else { Default::default() };
     // What the log's digest would be under each key, and unsealed.
@@ -180,7 +180,7 @@ pub async fn check_sent(
     let Numbering { last, digest: committed, digest_keys, last_terms, .. } = publisher.numbering().await?;
     let problem = match committed {
         _ if count != last => format!("and {count} were given as those"),
-        _ if given_last.is_some_and(|it| !last_terms.allow(it.valid_for_ms, &it.to)) => "the last with other addressees or another `valid_for`".into(),
+        _ if !last_to.is_empty() && !last_terms.allow_names(&last_to) => "the last with other addressees".into(),
         None => "and the log does not know them all, as it was restarted or began before this release".into(),
         Some(committed) if digests.iter().any(|&(_, digest)| digest == committed) => return Ok(()),
         Some(_) if digest_keys[0].is_some() => {

@@ -33,10 +33,6 @@ pub const MAX_BATCH_BYTES: usize = 49_152;
 /// reads at once.
 const MAX_NAMES_BYTES: usize = 750_000;
 
-fn whole_ms(span: Duration) -> u32 {
-    u32::try_from(span.as_millis()).unwrap_or(u32::MAX)
-}
-
 /// What these names take in an offer, at most.
 fn names_bytes(names: &[String]) -> usize {
     names.iter().map(|name| name.len() + 4).sum()
@@ -188,28 +184,22 @@ impl Publisher {
         &self,
         batches: S,
     ) -> impl Future<Output = Result<(), Error>> + use<S> {
-        self.check_sent(batches, None)
+        self.check_sent(batches, Vec::new())
     }
 
-    /// Like [`skip_sent`](Self::skip_sent), and also fails unless the last of them had these addressees and `valid_for`.
+    /// Like [`skip_sent`](Self::skip_sent), and also fails unless the last of them had these addressees, or with none was for everyone.
     pub fn skip_sent_to<S: Stream<Item = Bytes>>(
         &self,
-        to: Option<Vec<String>>,
+        to: Vec<String>,
         batches: S,
-        valid_for: Option<Duration>,
     ) -> impl Future<Output = Result<(), Error>> + use<S> {
-        let last = proto::Offer {
-            to: to.unwrap_or_default(),
-            valid_for_ms: valid_for.map(whole_ms),
-            ..Default::default()
-        };
-        self.check_sent(batches, Some(last))
+        self.check_sent(batches, if to.is_empty() { vec!["all".into()] } else { to })
     }
 
     fn check_sent<S: Stream<Item = Bytes>>(
         &self,
         batches: S,
-        last: Option<proto::Offer>,
+        last_to: Vec<String>,
     ) -> impl Future<Output = Result<(), Error>> + use<S> {
         let remembered = check_not_forgotten(self.id(), self.forgotten_below);
         let (source, name) = (self.source.clone(), self.name.clone());
@@ -221,7 +211,7 @@ impl Publisher {
             }
             Client::connect(&source)
                 .await?
-                .check_sent(name, instance, batches.take(count as usize), last)
+                .check_sent(name, instance, batches.take(count as usize), last_to)
                 .await
         }
     }
@@ -299,7 +289,7 @@ impl Publisher {
         };
         let slot = self.window.reserve(payload.len()).await;
         let request = self.last_request + 1;
-        let valid_for_ms = valid_for.map(whole_ms);
+        let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
         let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {

@@ -284,7 +284,7 @@ async fn skip_sent(
     let payloads = stream::poll_fn(|context| {
         input.poll_recv(context).map(|batch| Some(batch?.map_err(|error| read = Err(error)).ok()?.payload))
     });
-    let checked = publisher.skip_sent_to(Some(args.wait.to.clone()), payloads, args.valid_for).await;
+    let checked = publisher.skip_sent_to(args.wait.to.clone(), payloads).await;
     read.and(checked.map_err(Into::into)).context("cannot resume, and nothing was sent")?;
     if publisher.last_request() > 0 {
         eprintln!("The first {} batches were committed before.", publisher.last_request());

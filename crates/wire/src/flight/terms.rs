@@ -8,35 +8,45 @@ use super::{Addressees, addressees::names_digest};
 /// A digest of a request's `valid_for`, and of the names of its addressees: enough to notice a publisher's mistake. A
 /// repeat has the same, even if a group has changed since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestTerms(u32);
+pub struct RequestTerms {
+    valid_for: u32,
+    to: u32,
+}
+
+/// The digest of no `valid_for`, and of everyone. It is stored in one byte.
+const NONE: u32 = 1;
+/// That of addressees whose names were not signed.
+const UNNAMED: u32 = 2;
 
 impl RequestTerms {
     /// The default. Release 0.5.0 recorded none.
-    pub const UNKNOWN: Self = Self(0);
-    /// For everyone, and for ever. It is stored in one byte.
-    const PLAIN: Self = Self(1);
+    pub const UNKNOWN: Self = Self { valid_for: 0, to: 0 };
 
     /// Those of a signed batch.
     pub fn signed(valid_for_ms: Option<u32>, to: &Addressees) -> Self {
-        Self::digest(valid_for_ms, (!to.is_everyone()).then(|| to.names()))
+        let to = if to.is_everyone() { NONE } else { to.names().map_or(UNNAMED, of_names) };
+        Self { valid_for: of_validity(valid_for_ms), to }
     }
 
     /// Whether a request that was logged with them may be the one that is offered now.
     pub fn allow(self, valid_for_ms: Option<u32>, to: &[String]) -> bool {
-        let is_addressed = !to.iter().all(|name| Directory::is_all(name));
-        let matches = |names| self == Self::digest(valid_for_ms, is_addressed.then_some(names));
-        self == Self::UNKNOWN || matches(Some(names_digest(to))) || matches(None)
+        (self == Self::UNKNOWN || self.valid_for == of_validity(valid_for_ms)) && self.allow_names(to)
     }
 
-    /// `names` is there for an addressed batch, with their digest if that is known.
-    fn digest(valid_for_ms: Option<u32>, names: Option<Option<[u8; 4]>>) -> Self {
-        if valid_for_ms.is_none() && names.is_none() {
-            return Self::PLAIN;
+    /// Whether a request that was logged with them may have had these addressees.
+    pub fn allow_names(self, to: &[String]) -> bool {
+        match to.iter().all(|name| Directory::is_all(name)) {
+            _ if self == Self::UNKNOWN => true,
+            true => self.to == NONE,
+            false => [UNNAMED, of_names(names_digest(to))].contains(&self.to),
         }
-        let mut buffer = [0; 16];
-        let hash = blake3::hash(
-            postcard::to_slice(&(valid_for_ms, names), &mut buffer).expect("they take 12 B at most"),
-        );
-        Self(u32::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])).max(Self::PLAIN.0 + 1))
     }
+}
+
+fn of_validity(valid_for_ms: Option<u32>) -> u32 {
+    valid_for_ms.map_or(NONE, |ms| ms.saturating_add(NONE + 1))
+}
+
+fn of_names(digest: [u8; 4]) -> u32 {
+    u32::from_le_bytes(digest).max(UNNAMED + 1)
 }
