@@ -10,6 +10,6 @@
 
 **Tests.** `log/tests/sim/ordering.rs`, and in `cli/orders.rs` `no_order_gives_up_what_a_running_keeper_holds` and `an_order_says_whether_acknowledged_batches_are_at_risk`.
 
-**Wrong guesses.** We thought that telling the loaded state was enough. The first test still failed, because a failed sync ended the load itself. We then let such a keeper go on writing once a later sync succeeded. The nemesis (seed 9 with due batches) showed that the failed sync can tear a checkpoint that was already read, and so break the chain. Now it only serves, and loads again.
+**Wrong guesses.** We thought that telling the loaded state was enough. The first test still failed, because a failed sync ended the load itself. We then let such a keeper go on writing once a later sync succeeded. The nemesis (seed 9 with due batches) showed that the failed sync can tear a checkpoint that was already read, and so break the chain. Now it only serves, and loads again. A second tester (a model) showed that the refusal needs a monitor, since a source cannot tell a keeper out of its reach from a dead one. That is still open, and the command says so.
 
 **Cost.** If the only holder dies between the order and the copy, another order is needed. A source that starts under an order waits up to 1 s for unheard keepers. To replace all keepers in one order, the old ones must be stopped or stay as spares.

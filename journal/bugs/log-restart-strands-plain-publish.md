@@ -10,6 +10,6 @@
 
 **Tests.** `log/tests/sim/failback.rs`, and `a_publisher_that_lists_one_source_is_served_again_after_that_has_restarted`.
 
-**Wrong guesses.** A field in the charter would survive even that, but would change the format of every segment. Letting any source claim for a waiting publisher makes two publishers duel.
+**Wrong guesses.** A field in the charter would survive even that, but would change the format of every segment. Letting any source claim for a waiting publisher makes two publishers duel. A second tester (a model) moved the home with a power cut after which the stand-in started last. A source now corrects word that names it as the home, if its own disk says otherwise.
 
 **Cost.** One more takeover. Programs that list both sources cause it too, if they open the same id there four times with gaps under 5 s. If the standby loses its disk while all keepers restart, or took over under 0.5.0, it counts as the operators' choice.

@@ -1,7 +1,7 @@
 //! Which batches past the retention time each keeper holds, and which are gone from all.
 //!
 //! A batch is given up only on the word of every keeper and spare. One that is silent is done without once it has lost
-//! its seat and all the others miss it, except for what it was last known to hold and to have more room for.
+//! its seat and all the others miss it, except for what it was last known to hold and another has room for.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -99,6 +99,9 @@ impl Replica {
         for peer in misses.iter().copied().filter(is_of_era) {
             awaits.extend(self.stock.kept_by(peer, &floors).intersection(&missing));
         }
+        // A subscriber that waited where no active keeper has room would lose the later batches meanwhile.
+        let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
+        remove_all(&mut awaits, Some(0..roomless));
         let mut awaits = Vec::from_iter(awaits);
         if awaits.len() > MAX_RUNS {
             awaits[MAX_RUNS - 1].end = Seq::MAX;
@@ -107,7 +110,6 @@ impl Replica {
         let (next, lacks) = (self.store.index().at(u64::MAX).1, lacks.into_iter().take(MAX_RUNS).collect());
         let own = Holdings { next, lacks, room, misses, awaits, lost: Vec::new(), wants: None };
 
-        let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
         let gone = self.gone(missing, &own, &floors, group, now).unwrap_or_default();
         self.give_up(gone, roomless, group, out);
         self.stock.own = Some(Holdings { lost: self.stock.lost(), ..own });

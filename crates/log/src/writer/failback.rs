@@ -10,7 +10,7 @@ use rankcast_topology::NodeId;
 use rankcast_wire::{Epoch, Time};
 
 use super::Writer;
-use crate::{ledger::MAX_PUBLISHERS, message::StandIn};
+use crate::{epoch::era, ledger::MAX_PUBLISHERS, message::StandIn};
 
 /// A publisher waits here once it has tried so often, over so long. One that knows the writer goes there after one try.
 const TRIES: u32 = 4;
@@ -36,8 +36,16 @@ pub struct Failback {
 }
 
 impl Failback {
-    pub fn hear(&mut self, stand_in: Option<StandIn>) {
-        self.stand_in = self.stand_in.max(stand_in);
+    /// A writer that found no word of the home takes its predecessor for it. That one knows better, since within an
+    /// era only a takeover at a source itself makes it the home.
+    pub fn hear(&mut self, told: Option<StandIn>, me: NodeId) {
+        let correct = |told: StandIn| match self.stand_in {
+            Some(own) if told.home == me && era(own.epoch) == era(told.epoch) => {
+                StandIn { home: own.home, ..told }
+            }
+            _ => told,
+        };
+        self.stand_in = self.stand_in.max(told.map(correct));
     }
 
     /// The source that the writer of an opening stands in for. A later claim that never opened has the same home.
@@ -68,9 +76,8 @@ impl Writer {
     /// Notes whom it stands in for in an epoch that it has won, given the `writer` of the `opening` that it replaces.
     pub(super) fn note_home(&mut self, epoch: Epoch, writer: Option<NodeId>, opening: Epoch) {
         let home = self.failback.home(opening).or(writer).filter(|_| self.takeovers.is_empty());
-        let home = home.filter(|home| *home != self.group.me && self.group.stream.sources.contains(home));
-        self.failback =
-            Failback { stand_in: home.map(|home| StandIn { epoch, home }), ..Failback::default() };
+        let home = home.filter(|home| self.group.stream.sources.contains(home)).unwrap_or(self.group.me);
+        self.failback = Failback { stand_in: Some(StandIn { epoch, home }), ..Failback::default() };
     }
 
     /// Whether a publisher waits here, and a quorum that hears this source knows the writer to stand in for it.

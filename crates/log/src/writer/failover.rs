@@ -118,8 +118,11 @@ impl Writer {
             (self.failover.next_keep_alive, self.failover.said_fit) =
                 (Some(out.now + gap), is_fit.then_some(out.now));
             let epoch = self.candidacy.claimed;
-            let message =
-                Message::KeepAlive { epoch, is_fit, stands_in_for: Tail(self.failback.home(epoch)) };
+            let message = Message::KeepAlive {
+                epoch,
+                is_fit,
+                stands_in_for: Tail(self.failback.home(epoch).filter(|&home| home != self.group.me)),
+            };
             // A narrow link gets only some of them.
             let (round, period) = (self.failover.rounds, |keeper| {
                 self.group.keep_alive_gap(keeper).div_duration_f64(gap) as u64

@@ -94,3 +94,21 @@ fn a_source_that_stalls_whenever_it_writes_takes_its_stream_back_ever_more_seldo
     }
     assert!(world.takeovers.len() <= 13, "{:?}", world.takeovers);
 }
+
+#[test]
+fn a_power_cut_after_which_the_stand_in_starts_last_does_not_move_the_home() {
+    let (all, world) = ([SOURCE, KEEPER, KEEPER + 1, KEEPER + 2, STANDBY], &mut automatic(3).0);
+    world.kill(SOURCE);
+    world.run(ms(2000));
+    all.into_iter().for_each(|host| world.cut_power(host));
+    world.run(ms(100));
+    all[..4].iter().for_each(|&host| world.start(host));
+    world.run(ms(8000));
+    world.start(STANDBY);
+    world.run(ms(3000));
+    world.kill(SOURCE);
+    world.run(ms(2000));
+    assert!(epoch(world, STANDBY).is_some());
+    world.start(SOURCE);
+    assert!(wait_at(world, &[SOURCE], 3000));
+}

@@ -25,6 +25,12 @@ fn newest(node: &NodeStatus, stream: &str) -> Seq {
 /// Says whether acknowledged batches may be lost. None is if every quorum had a disk that is still there.
 fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
     let (name, survivors) = (in_force.stream_name(stream), survivors(nodes, in_force, stream));
+    if survivors.is_empty() {
+        return format!(
+            "AT RISK: this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
+             given up that only keepers out of the writer's reach have, even if they run."
+        );
+    }
     let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
     let is_lost = |keeper: &&String| {
         !survivors.iter().any(|(node, log)| node.name == **keeper && log.disk == Some(DiskStatus::Seated))

@@ -1,9 +1,10 @@
 """Batches that have outlived `retention_s`, which a log keeps by default."""
 
 import json
+import shutil
 import tomllib
 
-from grid import Grid, eventually, sh
+from grid import LOG, Grid, eventually, known_bug, sh
 
 
 def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
@@ -40,19 +41,38 @@ def test_a_complete_subscriber_gets_what_a_timely_one_skips(grid: Grid) -> None:
     assert not grid.events("receiver-1", "expired")
 
 
+def cut_off_from_the_log(grid: Grid, keeper: str) -> None:
+    nodes = tomllib.loads((grid / "topology.toml").read_text())["node"]
+    port = {node["name"]: node["address"].split(":")[1] for node in nodes}
+    sh("ip rule add pref 100 lookup local", "ip rule del pref 0")
+    for name in [*LOG, "standby-1"]:
+        sh(f"ip rule add pref 10 ipproto udp sport {port[keeper]} dport {port[name]} blackhole")
+
+
 def test_an_order_does_without_a_keeper_that_the_writer_cannot_reach(grid: Grid) -> None:
     grid.init()
     grid.start()
     grid.publish("first")
-    near = ["source-1", "standby-1", "keeper-1", "keeper-2"]
-    grid.kill(*near, "keeper-3")
-    nodes = tomllib.loads((grid / "topology.toml").read_text())["node"]
-    port = {node["name"]: node["address"].split(":")[1] for node in nodes}
-    sh("ip rule add pref 100 lookup local", "ip rule del pref 0")
-    for name in near:
-        sh(f"ip rule add pref 10 ipproto udp sport {port['keeper-3']} dport {port[name]} blackhole")
+    grid.kill(*LOG, "standby-1")
+    cut_off_from_the_log(grid, "keeper-3")
     grid.start()
     eventually("the far keeper", lambda: list(grid.shown("keeper-3")["log"]["runs"]) == ["keeper-3"])
     assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--writer", "source-1")
     grid.publish("second")
     assert grid.first("receiver-1") == "first"
+
+
+def test_no_order_through_a_source_gives_up_what_a_running_keeper_holds(grid: Grid) -> None:
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    grid.kill("keeper-1")
+    grid.publish("second")
+    grid.kill(*grid.nodes)
+    shutil.rmtree(grid / "keeper-2" / "data")
+    cut_off_from_the_log(grid, "keeper-3")
+    grid.start()
+    eventually("the others", lambda: len(grid.shown("source-1").get("log", {}).get("runs", [])) == 2)
+    order = grid.run("log", "restart", "north", "--yes", "--wait", "0s", "--via", "source-1")
+    with known_bug("only a monitor knows that the far keeper runs"):
+        assert order.returncode, order.stdout
