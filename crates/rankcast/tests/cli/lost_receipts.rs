@@ -67,18 +67,25 @@ async fn every_batch_is_accounted_for_though_hundreds_of_gaps_in_the_consumers_t
 
 #[test]
 fn a_receivers_times_outlast_its_restart_while_the_monitor_is_away() {
+    assert!(keeps_the_first_time(false));
+}
+
+fn keeps_the_first_time(loses_unsynced_writes: bool) -> bool {
     let mut grid = Grid::running();
     grid.kill("monitor");
     grid.pipe("publish source-1 --timeout 50s --wait all", b"x");
     eventually("the time's write", || has_written(&grid, "times"));
     grid.kill("receiver-1");
+    for kind in ["times", "received"].into_iter().filter(|_| loses_unsynced_writes) {
+        grid.write(&format!("receiver-1/consumers.{kind}-0"), "");
+    }
     let killed = jiff::Timestamp::now();
     grid.start("receiver-1 monitor");
     grid.delivers("receiver-1", "x");
     let first = &crate::history::traced(&grid, 1, 2)["receivers"][0];
     assert_eq!(first["receiver"], "receiver-1");
     let received: jiff::Timestamp = first["received"].as_str().unwrap().parse().unwrap();
-    assert!(received.as_millisecond() <= killed.as_millisecond() + 1, "{received} is after {killed}");
+    received.as_millisecond() <= killed.as_millisecond() + 1
 }
 
 fn has_written(grid: &Grid, kind: &str) -> bool {
@@ -106,4 +113,10 @@ async fn a_source_with_an_old_topology_fails_no_wait_for_a_new_group() {
     assert!(wait("west").await.unwrap_err().to_string().contains("no receiver or group is named"));
     let alone = Confirmer::new("", grid.endpoints(["cut-off"])).check(&Wait::of(["east"])).await;
     assert!(alone.is_err(), "the copy has heard of the new topology");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a power cut gives a batch the time of its second fetch")]
+fn a_receivers_times_outlast_a_power_cut() {
+    assert!(keeps_the_first_time(true), "known bug: a power cut gives a batch the time of its second fetch");
 }

@@ -64,7 +64,9 @@ async fn a_command_that_lay_unread_when_its_consumer_moved_to_a_fallback_is_not_
     consumer.arg("cat; echo; while [ -e topology.toml ] && ! rm go 2>/dev/null; do sleep 0.1; done");
     let mut consumer = Running(consumer.stdout(Stdio::piped()).spawn().unwrap());
     consumer.prints("run");
-    grid.delivers("receiver-1", "run");
+    // The second command is to lie in the consumer's read-ahead.
+    grid.ok("subscribe receiver-1 --from oldest --count 2");
+    tokio::time::sleep(BRIEFLY / 4).await;
     grid.node("receiver-1").signal(Signal::STOP);
     // The client hands out nothing more once its states are a quarter of a second old.
     tokio::time::sleep(BRIEFLY).await;
@@ -74,7 +76,8 @@ async fn a_command_that_lay_unread_when_its_consumer_moved_to_a_fallback_is_not_
     grid.node("receiver-1").signal(Signal::CONT);
     let confirmer = confirmer(&grid);
     assert_eq!(confirmer.wait(1, &took()).await, Ok(()));
-    assert_eq!(confirmer.wait(2, &took().timeout(BRIEFLY)).await, lacking(2));
+    // The receiver may hear of what was passed over only at the client's next repeat, after 5 s.
+    assert_eq!(confirmer.wait(2, &took().timeout(4 * BRIEFLY)).await, lacking(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -148,3 +148,12 @@ fn all_900_answer_one_batch_within_200_ms() {
     }));
     assert!(millis.iter().all(|&millis| millis <= 200));
 }
+
+#[test]
+fn a_reply_waits_for_no_other_word_that_its_batch_was_read() {
+    let mut rig = Rig::new(&three_ways());
+    rig.world.request(rig.id("x"), STREAM, Request::Read { ticket: 0, next: Some(1) });
+    rig.load(200);
+    answer(&mut rig, &["x"], 5, 10);
+    collect(&mut rig, "s", &["x"], 5, 10);
+}
