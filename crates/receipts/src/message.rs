@@ -75,7 +75,7 @@ pub struct Need {
 pub struct Reminder {
     /// What they owe.
     pub need: Need,
-    /// They owe it for the first and the last of these, and if it is a reply, for all between.
+    /// They owe it for the first and the last of these, and if it is a reply or a consumer's, for all between.
     pub seqs: Range<Seq>,
     /// Their ids.
     pub who: Vec<Range<u32>>,

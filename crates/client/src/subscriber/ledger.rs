@@ -17,10 +17,11 @@ use crate::{Event, Kind, Position, proto};
 
 /// A receiver has saved what it was told at two times so far apart, unless it crashed just after both.
 const REPEATED_FOR: Duration = Duration::from_secs(2);
-/// What is kept of one stream for receivers that are away. Past these the oldest batches get no receipt. They keep a
-/// request for 64 streams within the 1 MiB that a node reads.
+/// What is kept of one stream for receivers that are away. Past these the oldest batches get no receipt.
 const MAX_READINGS: usize = 64;
-const MAX_LEFT_OUT: usize = 512;
+const MAX_LEFT_OUT: usize = 2048;
+/// What all streams share of those, which keeps a request within the 1 MiB that a node reads.
+const SHARED_LEFT_OUT: usize = 32_768;
 
 /// One run's.
 pub(super) struct Ledger {
@@ -87,7 +88,12 @@ impl Ledger {
     /// What a receiver is to be told with these acknowledgements.
     pub fn readings(&self, receiver: usize, positions: &[Position]) -> Vec<proto::Reading> {
         let pages = positions.iter().filter_map(|position| Some((self.page(&position.stream)?, position)));
-        pages.flat_map(|(page, position)| lock(&page).state(receiver, position)).collect()
+        let state = |(page, position): (Arc<Mutex<Page>>, _)| {
+            let mut page = lock(&page);
+            page.trim(SHARED_LEFT_OUT / positions.len());
+            page.state(receiver, position)
+        };
+        pages.flat_map(state).collect()
     }
 
     /// Notes that a receiver has taken these acknowledgements, and what it answered.
@@ -126,8 +132,12 @@ impl Page {
         } else {
             self.left_out.insert(seq..seq + 1);
         }
-        // What is forgotten must not pass for taken.
-        if let Some(oldest) = self.left_out.first().filter(|_| self.left_out.len() > MAX_LEFT_OUT).cloned() {
+        self.trim(MAX_LEFT_OUT);
+    }
+
+    /// Forgets the oldest batches altogether, since one that was left out must not pass for taken.
+    fn trim(&mut self, most: usize) {
+        while let Some(oldest) = self.left_out.first().filter(|_| self.left_out.len() > most).cloned() {
             self.readings.retain(|reading| oldest.end < reading.seqs.end);
             self.readings.iter_mut().for_each(|it| it.seqs.start = it.seqs.start.max(oldest.end));
             self.left_out.remove(oldest);

@@ -180,10 +180,10 @@ mod tests {
     #[test]
     fn what_a_killed_consumer_left_unread_until_it_expired_is_not_taken() {
         let handed = &mut handed(Time::NEVER);
-        assert_eq!(taken(handed, 4, 5), [2, 3]);
+        handed.hear(1, Some(4), at(5));
         handed.rewind(2, 4, at(60_000));
         send(handed, 2, 7..9, Time::NEVER);
-        assert_eq!(taken(handed, 9, 60_005), [7, 8]);
+        assert_eq!(taken(handed, 9, 60_005), [2, 3, 7, 8]);
     }
 
     #[test]

@@ -120,3 +120,17 @@ async fn a_source_with_an_old_topology_fails_no_wait_for_a_new_group() {
 fn a_receivers_times_outlast_a_power_cut() {
     assert!(keeps_the_first_time(true), "known bug: a power cut gives a batch the time of its second fetch");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scattered_batches_of_a_backlog_that_is_acknowledged_once_are_confirmed() {
+    let grid = Grid::running();
+    grid.publish(&["x"; 4000].join(" "));
+    let mut consumer = breakers(&grid, ["receiver-1"]);
+    for seq in 1..=4000 {
+        next_batch(&mut consumer).await.set_taken(seq % 2 == 1);
+    }
+    consumer.ack().unwrap();
+    let (confirmer, wait) = (confirmer(&grid), took().timeout(PATIENCE / 3));
+    let waits = (1..4000).step_by(100).map(|seq| confirmer.wait(seq, &wait));
+    futures_util::future::try_join_all(waits).await.unwrap();
+}

@@ -179,8 +179,10 @@ impl Waits {
     pub fn reminders(&self, is_overdue: impl Fn(Seq) -> bool, turn: usize) -> Vec<Reminder> {
         let (mut merged, mut latest) = (Vec::<(Range<Seq>, &Open)>::new(), BTreeMap::<_, usize>::new());
         for (&(seq, _), open) in self.open.iter().take_while(|((seq, _), _)| is_overdue(*seq)) {
+            // A consumer's receipts may lie in thousands of runs, of which a letter must bring those that are wanted.
+            let is_exact = open.need != Need::default();
             let joins = |(seqs, last): &(Range<Seq>, &Open)| {
-                last.has_same_lacking(open) && (!open.need.reply || seq <= seqs.end)
+                last.has_same_lacking(open) && (!is_exact || seq <= seqs.end)
             };
             match latest.get(&open.need).filter(|&&at| joins(&merged[at])) {
                 Some(&at) => merged[at].0.end = seq + 1,
