@@ -8,7 +8,18 @@ import sys
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, NewConsumer, Now, Oldest, Position, Publisher, Refused, Subscriber, Unavailable
+from rankcast import (
+    Batch,
+    Begin,
+    NewConsumer,
+    Now,
+    Oldest,
+    Position,
+    Publisher,
+    Refused,
+    Subscriber,
+    Unavailable,
+)
 
 # It acknowledges one batch, and is killed with the next in hand.
 KILLED = """
@@ -87,3 +98,13 @@ def test_what_cannot_be_acknowledged_or_saved_raises(mesh: Mesh) -> None:
 def test_a_position_survives_json() -> None:
     position = Position.parse("ab12+6.ffffffffffffffff/north/7")
     assert str(Position(**json.loads(json.dumps(dataclasses.asdict(position))))) == str(position)
+
+
+def test_a_beginning_says_whether_a_receiver_did_not_answer(mesh: Mesh) -> None:
+    for is_away in False, True:
+        if is_away:
+            mesh.kill("receiver-2")
+        with Subscriber(
+            [mesh / "receiver-1", mesh / "receiver-2"], [Oldest("north")], consumer="c"
+        ) as events:
+            assert next(event for event in events if isinstance(event, Begin)).may_repeat == is_away

@@ -396,5 +396,6 @@ def test_a_late_reader_waits_for_the_answer_to_its_own_request(mesh: Mesh) -> No
         # For a while, each reply is to a request that has lain unread, and so has loose ties.
         line.doctor = lambda reply: [(field, 1 if field == heard_us else value) for field, value in reply]
         time.sleep(3)
+        due = time.monotonic() + 1
         threading.Timer(1, setattr, (line, "doctor", None)).start()
-        assert next(batches).payload == b"second" and not line.doctor
+        assert next(batches).payload == b"second" and time.monotonic() >= due

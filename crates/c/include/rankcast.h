@@ -42,8 +42,6 @@ typedef enum {
   RANKCAST_KIND_BEHIND,
   // Nothing recent has come from the source. Fail safe.
   RANKCAST_KIND_SILENT,
-  // A listed receiver has not answered, so the beginning just before may repeat what the consumer has acknowledged.
-  RANKCAST_KIND_MAY_REPEAT,
 } RankcastKind;
 
 // Sends batches in order, each at most once.
@@ -150,6 +148,9 @@ RankcastStatus rankcast_subscriber_open(const RankcastNode *receivers,
 RankcastStatus rankcast_next(RankcastSubscriber *subscriber,
                              uint32_t timeout_ms,
                              RankcastEvent *event);
+
+// For a consumer that has begun: whether a listed receiver did not answer, so that acknowledged batches may come again.
+bool rankcast_may_repeat(const RankcastSubscriber *subscriber);
 
 // For a consumer: answers a batch with up to 4,096 bytes. Do so before you acknowledge it.
 RankcastStatus rankcast_reply(const RankcastSubscriber *subscriber,

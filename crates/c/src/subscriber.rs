@@ -37,8 +37,6 @@ pub enum RankcastKind {
     Behind,
     /// Nothing recent has come from the source. Fail safe.
     Silent,
-    /// A listed receiver has not answered, so the beginning just before may repeat what the consumer has acknowledged.
-    MayRepeat,
 }
 
 /// An event. What it points to lasts until the subscriber's next event, or its end.
@@ -117,7 +115,6 @@ pub unsafe extern "C" fn rankcast_next(
         (*stream, *lent) = (next.stream, (Bytes::new(), CString::default(), c_string(&position)));
         let (kind, seqs) = match next.kind {
             Kind::Begin(position) => (RankcastKind::Begin, position.next..position.next),
-            Kind::MayRepeat => (RankcastKind::MayRepeat, 0..0),
             Kind::NewConsumer => (RankcastKind::NewConsumer, 0..0),
             Kind::Batch(batch) => {
                 (age_us, stale) = (batch.age.map_or(age_us, |age| age.as_micros() as u64), batch.stale);
@@ -147,6 +144,12 @@ pub unsafe extern "C" fn rankcast_next(
         unsafe { event.write(next) };
         Ok(())
     })
+}
+
+/// For a consumer that has begun: whether a listed receiver did not answer, so that acknowledged batches may come again.
+#[unsafe(no_mangle)]
+pub extern "C" fn rankcast_may_repeat(subscriber: Option<&RankcastSubscriber>) -> bool {
+    subscriber.is_some_and(|it| it.subscriber.may_repeat(&it.stream))
 }
 
 /// For a consumer: answers a batch with up to 4,096 bytes. Do so before you acknowledge it.

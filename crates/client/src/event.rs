@@ -26,9 +26,6 @@ pub enum Kind {
     /// No receiver that answered knows the consumer to have acknowledged anything in this stream, so the beginning that
     /// follows is not a resumption. If it has, its position was lost, and batches may be repeated or left out.
     NewConsumer,
-    /// A listed receiver has not answered, and may hold a further position of the consumer's than the beginning that
-    /// came just before. So batches that it has acknowledged may come again.
-    MayRepeat,
     /// The next batch.
     Batch(Batch),
     /// These batches are for other receivers. It comes only if [asked for](crate::Subscriber::passed).

@@ -82,7 +82,8 @@ impl Subscriber {
             let mut subscriber = subscriber.lock().await;
             let event = subscriber.next().await?;
             let after = subscriber.positions().find(|position| position.stream == event.stream).cloned();
-            Ok(Event { process, event, after: after.unwrap_or_default() })
+            let may_repeat = subscriber.may_repeat(&event.stream);
+            Ok(Event { process, event, may_repeat, after: after.unwrap_or_default() })
         }))
     }
 
@@ -111,6 +112,7 @@ struct Event {
     event: rankcast_client::Event,
     /// Where to resume after a batch or a gap.
     after: Position,
+    may_repeat: bool,
 }
 
 impl<'py> IntoPyObject<'py> for Event {
@@ -121,9 +123,8 @@ impl<'py> IntoPyObject<'py> for Event {
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
         let stream = self.event.stream;
         Ok(match self.event.kind {
-            Kind::Begin(at) => record!(py, "Begin" { stream: stream, position: from_position(py, &at)? }),
-            Kind::MayRepeat => {
-                record!(py, "MayRepeat" { stream: stream, position: from_position(py, &self.after)? })
+            Kind::Begin(at) => {
+                record!(py, "Begin" { stream: stream, position: from_position(py, &at)?, may_repeat: self.may_repeat })
             }
             Kind::NewConsumer => record!(py, "NewConsumer" { stream: stream }),
             Kind::Passed(seqs) => record!(py, "Passed" {

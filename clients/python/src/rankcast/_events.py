@@ -55,6 +55,9 @@ class Begin:
 
     stream: str
     position: Position
+    may_repeat: bool = field(default=False, compare=False)
+    """Whether one of a consumer's receivers has not answered. That one may hold a further position, so
+    batches that were acknowledged may come again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,15 +71,6 @@ class _Marked:
     """Holds what ties a batch to its consumer. It is no field, so `asdict` and `pickle` leave it out."""
 
     __slots__ = ("_mark",)
-
-
-@dataclass(frozen=True, slots=True)
-class MayRepeat:
-    """A listed receiver has not answered, and may hold a further position than the `Begin` just before. So
-    batches that the consumer has acknowledged may come again."""
-
-    stream: str
-    position: Position
 
 
 @dataclass(frozen=True, slots=True)
@@ -176,4 +170,4 @@ class StateChange:
     state: State
 
 
-Event: TypeAlias = Begin | NewConsumer | MayRepeat | Batch | Passed | Gap | StateChange
+Event: TypeAlias = Begin | NewConsumer | Batch | Passed | Gap | StateChange

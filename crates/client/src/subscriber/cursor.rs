@@ -14,6 +14,7 @@ pub(super) struct Cursor {
     pub place: usize,
     pub start: Start,
     pub begun: bool,
+    pub may_repeat: bool,
     pub state: Option<State>,
     /// When it last had news, or was last asked for.
     pub stirred: Duration,
@@ -24,7 +25,16 @@ pub(super) struct Cursor {
 
 impl Cursor {
     pub fn new(place: usize, start: Start) -> Self {
-        Self { place, start, begun: false, state: None, stirred: Duration::ZERO, asked: None, doubted: None }
+        Self {
+            place,
+            start,
+            begun: false,
+            may_repeat: false,
+            state: None,
+            stirred: Duration::ZERO,
+            asked: None,
+            doubted: None,
+        }
     }
 
     /// Its start, for a new call.

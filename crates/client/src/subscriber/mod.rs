@@ -146,6 +146,13 @@ impl Subscriber {
         })
     }
 
+    /// Whether a consumer has begun this stream though a listed receiver did not answer. That one may hold a further
+    /// position, so batches that were acknowledged may come again. Ask at [`Kind::Begin`].
+    pub fn may_repeat(&self, stream: &str) -> bool {
+        let mut cursors = self.readings.iter().flat_map(|reading| &reading.cursors);
+        cursors.any(|cursor| cursor.may_repeat && cursor.start.stream() == stream)
+    }
+
     /// When the age of the last batch held, on Linux's `CLOCK_BOOTTIME`. Whoever acts on the batch later
     /// adds the time since then.
     pub fn as_of(&self) -> Duration {

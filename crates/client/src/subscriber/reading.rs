@@ -232,10 +232,9 @@ impl Reading {
             cursor.start = Start::At(position.clone());
             consumer.begin(position.clone());
             if matches!(&self.call, Call::Open(intake) if intake.may_repeat) {
-                let notice = Event { stream: event.stream.clone(), kind: Kind::MayRepeat };
-                cursor.advance(&mut event.kind, history)?;
-                self.notices.extend([event, notice]);
-                return Ok(None);
+                cursor.may_repeat = true;
+                let cause = "a receiver that may hold a further position has not answered";
+                tracing::warn!(stream = event.stream, "{cause}, so this start may repeat batches");
             }
         }
         Ok(cursor.advance(&mut event.kind, history)?.then_some(event))

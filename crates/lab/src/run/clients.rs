@@ -245,8 +245,8 @@ fn got(kind: &Kind) -> Got {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
         Kind::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
-        Kind::NewConsumer | Kind::MayRepeat | Kind::Passed(_) => {
-            unreachable!("the lab's subscribers ask for none of these")
+        Kind::NewConsumer | Kind::Passed(_) => {
+            unreachable!("the lab's subscribers ask for neither")
         }
         Kind::State(State::Live) => Got::Live,
         Kind::State(State::Behind) => Got::Behind,

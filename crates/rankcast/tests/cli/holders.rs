@@ -48,7 +48,7 @@ fn a_consumer_that_starts_past_a_dead_receiver_is_told_of_repeats_and_does_not_s
     grid.write("before-c", "");
     let consumer = spawn(&grid, AT_BOTH);
     eventually("the batch", || grid.path("held").exists());
-    assert!(grid.read("notices").contains(MAY_REPEAT), "{}", grid.read("notices"));
+    eventually("the notice", || grid.read("notices").contains(MAY_REPEAT));
     grid.start("receiver-2");
     eventually("its acknowledgement", || !grid.ok("consumers list receiver-2").contains("not connected"));
     drop(consumer);
@@ -183,4 +183,18 @@ fn a_replaced_run_gives_way_at_a_restarted_fallback_that_it_never_reached() {
     grid.start("receiver-2");
     old.signal(Signal::CONT);
     assert_eq!((old.wait().code(), &*acted(&grid)), (Some(1), ""));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a refused start ends the holder")]
+async fn a_start_with_a_misspelt_stream_leaves_the_holder_alone() {
+    let grid = running();
+    let mut holder =
+        Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("c");
+    while !matches!(holder.next().await.unwrap().kind, rankcast_client::Kind::Begin(_)) {}
+    grid.fails(&format!("{CONSUME} --stream nroth"), "it takes north");
+    assert!(
+        !matches!(holder.flush().await, Err(Error::Refused(_))),
+        "known bug: a refused start ends the holder"
+    );
 }

@@ -58,10 +58,6 @@ pub fn notice(kind: &Kind) -> String {
         Kind::Batch(batch) => format!("batch {} is stale, and was left out", batch.seq),
         Kind::Passed(seqs) => format!("numbers {} to {} are for other receivers", seqs.start, seqs.end - 1),
         Kind::Begin(position) => format!("begins at {position}"),
-        Kind::MayRepeat => {
-            "a receiver that may hold a further position has not answered, so this start may repeat batches"
-                .into()
-        }
         Kind::NewConsumer => {
             "the consumer is new here. If it has run before, its position was lost, and this start \
                               may repeat or leave out batches"
@@ -91,7 +87,6 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
     let mut object = match kind {
         Kind::Begin(position) => json!({"event": "begin", "position": position.to_string()}),
         Kind::Passed(seqs) => json!({"event": "passed", "first": seqs.start, "next": seqs.end}),
-        Kind::MayRepeat => json!({"event": "may_repeat"}),
         Kind::NewConsumer => json!({"event": "new_consumer"}),
         Kind::Batch(batch) => json!({
             "event": "batch",
