@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import pytest
-from grid import RANKCAST, eventually
+from grid import RANKCAST, eventually, known_bug
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
@@ -46,13 +46,14 @@ class BareRtu:
 
     def __init__(self, plant):
         plant.rtu.stop()
+        connections = plant.log("rtu").count("connected to")
         with socket.create_server(("127.0.0.1", 2405)) as server:
             self.socket, self.sent, self.received = server.accept()[0], 0, 0
         self.socket.settimeout(30)
         self.input = self.socket.makefile("rb")
         self.input.read(6)
         self.socket.sendall(b"\x68\x04\x0b\0\0\0")
-        eventually("the new RTU", lambda: plant.log("rtu").count("connected to") == 2)
+        eventually("the new RTU", lambda: plant.log("rtu").count("connected to") > connections)
 
     def take(self):
         while not (asdu := self.input.read(self.input.read(2)[1])[4:]):
@@ -325,3 +326,33 @@ def test_an_export_whose_reader_has_gone_exits_as_other_commands_do(grid):
     audit = grid.process([RANKCAST, "audit", "monitor"], stdout=subprocess.PIPE)
     audit.stdout.close()
     assert audit.wait() == 141
+
+
+def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone(grid):
+    grid.init()
+    grid.start()
+    grid.nodes["receiver-2"].send_signal(signal.SIGSTOP)
+    grid.publish("open")
+    eventually("the record", lambda: "receiver-2,yes,\n" in grid.ok("audit", "monitor"))
+    remove(grid, "receiver-2")
+    table = grid.ok("audit", "monitor")
+    with known_bug("the history forgets a removed receiver"):
+        assert "receiver-2" in table
+
+
+def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid):
+    plant, master = working_plant(grid)
+    rtu = BareRtu(plant)
+    master.send(1)
+    slow = rtu.take()
+    plant.gateways.pop("rtu").kill()
+    with (grid / "rtu.log").open("a") as log:
+        grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()], stderr=log)
+    rtu = BareRtu(plant)
+    master.send(1)
+    again = rtu.take()
+    rtu.answer(slow, CONFIRMED | NEGATIVE)
+    rtu.answer(again, CONFIRMED)
+    eventually("the first one's doubt", lambda: "in doubt" in plant.log("master"))
+    with known_bug("a restarted gateway has forgotten the unanswered command"):
+        assert "refused by the RTU" not in plant.log("master")
