@@ -20,3 +20,5 @@ Costs are µs for a batch of 48,000 B with 1% loss, on six threads of a busy Zen
 - A standby no longer sees every false packet. It mixes 150 generations a second in any case, and everything for 3 s once one is false or short. Without that, a starved standby would report itself fed.
 - Rare lies that reach only a standby that decodes may go unnamed. They spoil nothing, and a standby that only mixes never saw them.
 - Parked flights are not among the [recent ones](what-relays-keep.md) that a relay can repair from. Mixing them all when a child's link goes down would stall it just then, so those requests go further up.
+
+**Since 0.5.0.** A standby below a relay decodes what it parks, as [brief lies went unnamed](bugs/mesh-lies-end-at-a-standby.md).

@@ -114,6 +114,8 @@ pub fn search<R: Read + Seek>(
                     new.into_iter().for_each(|unread| coverage.recorded.remove(unread));
                     continue;
                 };
+                // It may stand in for a block that a crash has torn.
+                search.coverage.entry(stream).or_default().recorded.extend(new.iter().cloned());
                 let commits = commits.iter().filter_map(|commit| decode::<Commit>(commit));
                 for commit in commits.filter(|commit| wanted.walls.contains(&commit.wall)) {
                     batches += commit.batches.len();

@@ -65,6 +65,8 @@ pub enum Carriage {
     /// At once, in order, and again if it is lost.
     #[default]
     Reliable,
+    /// The same, for a rare and urgent one that would otherwise wait a round trip for an idle link's window to grow.
+    Burst,
     /// At once, as *soft state*, which its sender repeats before long. That may be lost, or overtake other messages.
     Soft,
     /// As soft state, with the next that crosses the link, or else at this time.

@@ -1,10 +1,10 @@
 //! Errors that would end at this relay, because its children are behind and go without the live feed.
 //!
 //! Only receivers audit. So a few such emissions go to those children after all, or a liar could not be named
-//! for as long as they are behind.
+//! for as long as they are behind. A stage that only stands by has no such child, so it audits all that it can decode.
 
 use rankcast_evidence::Terms;
-use rankcast_wire::{Budget, Identity, Time};
+use rankcast_wire::{Budget, Generation, Identity, Time};
 
 use crate::{
     collector::judge::{Failure, Judge, Sorted},
@@ -36,17 +36,24 @@ impl Sampling {
     }
 
     fn has_error(&mut self, terms: &Terms, sheet: &Sheet, width: u8) -> bool {
-        let Some(shape) = terms.shape(sheet.generation) else { return false };
         let packets = Vec::from_iter((0..width).map(|index| sheet.packet(index)));
-        let judge =
-            self.judge.get_or_insert_with(|| Box::new(Judge::new(&self.identity, Default::default())));
-        match judge.decode(
-            terms,
-            sheet.generation,
-            Sorted::new(shape.n, packets.iter().map(|packet| &packet[..])),
-        ) {
-            Ok((_, errata)) => errata.rank() > 0,
+        match self.decode(terms, sheet.generation, packets.iter().map(|packet| &packet[..])) {
+            Ok((_, rank)) => rank > 0,
             Err(failure) => failure == Failure::Refused,
         }
+    }
+
+    /// The generation that some packets hold, and the rank of their errors.
+    pub fn decode<'a>(
+        &mut self,
+        terms: &Terms,
+        generation: u8,
+        packets: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(Generation, usize), Failure> {
+        let shape = terms.shape(generation).ok_or(Failure::Short)?;
+        let judge =
+            self.judge.get_or_insert_with(|| Box::new(Judge::new(&self.identity, Default::default())));
+        let (batch, errata) = judge.decode(terms, generation, Sorted::new(shape.n, packets))?;
+        Ok((batch, errata.rank()))
     }
 }

@@ -1,7 +1,7 @@
 //! A stage that has only dormant children mixes most of a heavy stream only if one of them calls.
 //!
-//! It checks such a flight's statement, *parks* its packets unread, and gives notice as if it had mixed them. Anything
-//! unusual has the flight mixed at once. See journal/parked-flights.md.
+//! It checks such a flight's statement, *parks* its packets, and gives notice as if it had mixed them. Anything unusual has
+//! the flight mixed at once. That includes an error, which no receiver may ever see. See journal/parked-flights.md.
 
 use std::time::Duration;
 
@@ -9,7 +9,13 @@ use rankcast_evidence::Terms;
 use rankcast_plan::Feed;
 use rankcast_wire::{Budget, Time};
 
-use crate::{format::Packet, gate::ParcelId, generations::Generations, route::Route};
+use super::sampling::Sampling;
+use crate::{
+    format::Packet,
+    gate::ParcelId,
+    generations::Generations,
+    route::{OwnStage, Route},
+};
 
 /// The generations that are mixed in any case: each second, and at once. They take a fiftieth of a core, and show whether
 /// the feed is sound. A stream that is no heavier is never parked.
@@ -44,6 +50,11 @@ impl Standby {
     }
 }
 
+/// Whether a relay's lie could end at this stage, unseen by any receiver.
+pub fn ends_lies(stage: &OwnStage, route: &Route) -> bool {
+    stage.children.is_empty() && route.feeds[stage.feeds.clone()].iter().any(|feed| feed.parent > 0)
+}
+
 /// One parcel's packets, unchecked.
 #[derive(Debug, Default)]
 pub struct Parked {
@@ -63,6 +74,14 @@ impl Parked {
         }
         self.parcel = Some(parcel);
         self.packets.append(&mut packets);
+    }
+
+    /// Whether every generation decodes with no error.
+    pub fn is_clean(&self, terms: &Terms, sampling: &mut Sampling) -> bool {
+        Generations::below(terms.header().generations.len()).iter().all(|generation| {
+            let packets = self.packets.iter().filter(|packet| packet.generation == generation);
+            matches!(sampling.decode(terms, generation, packets.map(|packet| &packet.bytes[..])), Ok((_, 0)))
+        })
     }
 
     /// Whether it has n packets of every generation.

@@ -14,7 +14,7 @@ use super::{
     decoding::{Decoded, Decoding},
     pool::Pool,
     sampling::Sampling,
-    standby::{Parked, Standby},
+    standby::{Parked, Standby, ends_lies},
     vetting::Vetting,
 };
 use crate::{
@@ -198,7 +198,9 @@ impl Transit {
         let (children, end) = (children.filter(|(link, _)| !relay.down.contains(link)), header.seqs().end);
         let is_wanted =
             |(link, need)| need != Need::Unlikely || relay.outlet.offers.is_awaited(link, end, now);
-        if voucher.statement().generations.len() < header.generations.len() || children.clone().any(is_wanted)
+        if voucher.statement().generations.len() < header.generations.len()
+            || children.clone().any(is_wanted)
+            || ends_lies(stage, &self.route) && !parked.is_clean(&self.terms, relay.sampling)
         {
             return self.unpark(relay);
         }
@@ -308,16 +310,30 @@ impl Transit {
         generations: Generations,
         relay: &mut Relay,
     ) -> Option<(Emitted, Generations)> {
-        let Relay { outlet, decoding, noticed, out, .. } = relay;
+        let Relay { outlet, decoding, sampling, noticed, out, .. } = relay;
         let plan = &self.route.stages[stage];
         let (mut drafts, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
         let mut keys = [&outlet.key].into_iter().chain(&outlet.former_key);
         let mut emitter = keys.find_map(|key| Emitter::new(&self.terms, plan.id, key))?;
+        // What was tallied while it was parked has been found clean.
+        let inspects =
+            ends_lies(plan, &self.route) && !self.terms.decodes(plan.id) && self.tallied.is_empty();
+        let mut note = |batch, rank| {
+            if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
+                let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
+                noticed.tainted.push(Tainted { terms, batch, rank, trails });
+            }
+        };
         for generation in generations.iter() {
             let Some(pool) = &mut self.pools[stage][usize::from(generation)] else { continue };
             let decoded =
                 self.terms.decodes(plan.id).then(|| decoding.decode(&self.terms, generation, pool, out));
             let Some(Decoded { batch, rank, coded }) = decoded.flatten() else {
+                if inspects
+                    && let Ok((batch, rank)) = sampling.decode(&self.terms, generation, pool.packets())
+                {
+                    note(batch, rank);
+                }
                 if let Some((draft, mix)) = pool.mix(&self.terms, plan, generation)
                     && emitter.add(mix)
                 {
@@ -328,10 +344,7 @@ impl Transit {
             let mix = |packets: &mut [u8], stride| emitter.mix_source(generation, coded, packets, stride);
             drafts.push((generation, Draft::new((plan.width, pool.packet_len()), mix).0));
             whole.push(generation);
-            if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
-                let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
-                noticed.tainted.push(Tainted { terms, batch, rank, trails });
-            }
+            note(batch, rank);
         }
         let emission = emitter.sign()?;
         let ahead = self.cut_through[stage].finish(emission.statement());

@@ -13,7 +13,6 @@ use super::{
     Finding, Job, Verdict,
     asks::Asks,
     case::Case,
-    crowds::crowds,
     replay::{Place, Replay},
     work,
 };
@@ -28,12 +27,6 @@ use crate::{
 const OPEN: [usize; 2] = [16, 32];
 /// A suspect's next turn comes after a secret share of so many milliseconds, so that it cannot lie between them.
 const TURN_MS: u64 = 2_000;
-/// Of the receivers that see the same statement, about so many are drawn in secret to inquire into it. None is once in 55
-/// times, and the next generation has a draw of its own.
-const DRAWN: u64 = 4;
-/// The others inquire only once a turn is this overdue, which is within 4 s of the last. By then a new plan has usually
-/// ended the errors.
-const OVERDUE: Duration = Duration::from_secs(2);
 /// A turn from this long ago belongs to an earlier spell of errors.
 const SPELL: Duration = Duration::from_secs(60);
 /// Where links have room it has extra turns, each of which uses up a secret share of so many.
@@ -88,7 +81,7 @@ impl Inquiries {
     }
 
     /// Opens inquiries into those of a case's suspects that have waited longest. An error that is not yet
-    /// explained may never come again, so for it no suspect waits for its turn at the receivers that are drawn.
+    /// explained may never come again, so for it no suspect waits for its turn.
     pub fn open(
         &mut self,
         case: &mut Case,
@@ -102,7 +95,6 @@ impl Inquiries {
         }
         self.notify(job, out);
         self.next_turn.retain(|_, &mut turn| out.now < turn + SPELL);
-        let crowds = crowds(case);
         let turn = |&at: &Place| {
             let suspect = suspect(&job.terms, at);
             (*self.next_turn.entry(suspect).or_insert(out.now), suspect, at)
@@ -111,10 +103,8 @@ impl Inquiries {
         turns.sort();
         for (turn, suspect, at) in turns {
             let extras = self.extras.entry((suspect, job.finding)).or_insert(Budget::new(1_000.0, SAVED_MS));
-            let is_drawn =
-                crowds.get(&at).is_none_or(|&crowd| crowd <= DRAWN || self.asks.draw() % crowd < DRAWN);
-            let extra = is_drawn && extras.holds_at(0) <= out.now && self.asks.has_room(out.now);
-            let due = is_drawn && (unexplained || turn <= out.now) || extra || turn + OVERDUE <= out.now;
+            let extra = extras.holds_at(0) <= out.now && self.asks.has_room(out.now);
+            let due = unexplained || turn <= out.now || extra;
             if due && self.open.len() < OPEN[usize::from(unexplained)] && !case.cites_forgery(at) {
                 if extra {
                     extras.charge(out.now, self.asks.draw() % EXTRA_MS);

@@ -2,7 +2,6 @@
 
 mod asks;
 mod case;
-mod crowds;
 mod entry_links;
 mod hold_off;
 mod inquiry;

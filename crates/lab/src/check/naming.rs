@@ -80,9 +80,36 @@ pub fn judge(judge: &mut Judge) -> Verdicts {
             });
         }
     }
+    judge_monitors(judge, &offences);
     suspicion::judge(judge, &offences);
     let lied = offences.iter().filter(|(_, offences)| offences.began.is_some());
     Verdicts { spoiled: lied.map(|(&relay, o)| (relay.to_owned(), o.spoiled.len() as u64)).collect(), named }
+}
+
+/// Operators learn of a liar from a monitor, so each that is in reach of a proof must name it by the deadline too.
+fn judge_monitors(judge: &mut Judge, offences: &BTreeMap<&str, Offences>) {
+    let mut proved = BTreeMap::new();
+    for (node, at, event) in judge.operator_output() {
+        if let Event::Named { relay, proof: Some(_) } = event {
+            proved
+                .entry((relay.as_str(), node))
+                .and_modify(|first: &mut Micros| *first = at.min(*first))
+                .or_insert(at);
+        }
+    }
+    for (&relay, offences) in offences {
+        let Some(due) = offences.twentieth().map(|twentieth| twentieth + DEADLINE) else { continue };
+        let first = proved.iter().filter(|((liar, _), _)| *liar == relay).min_by_key(|&(_, at)| at);
+        let Some((&(_, prover), &at)) = first.filter(|&(_, &at)| at <= due) else { continue };
+        for monitor in suspicion::monitors_in_reach(judge, prover, at, due) {
+            if *proved.get(&(relay, monitor)).unwrap_or(&judge.records.end) > due {
+                let at = seconds(due - DEADLINE - judge.records.manifest.zero);
+                judge.fail(Rule::LateNaming, || {
+                    format!("{relay} spoiled its 20th generation at {at} s, and was not named within 5 s by {monitor}")
+                });
+            }
+        }
+    }
 }
 
 /// A lie, and when it was sent.

@@ -53,7 +53,12 @@ pub fn judge(judge: &mut Judge, offences: &BTreeMap<&str, Offences>) {
 }
 
 /// The monitors to which a node has a steady path, through relays that hold nothing back.
-fn monitors_in_reach<'a>(judge: &Judge<'a>, node: &'a str, from: Micros, to: Micros) -> Vec<&'a str> {
+pub(super) fn monitors_in_reach<'a>(
+    judge: &Judge<'a>,
+    node: &'a str,
+    from: Micros,
+    to: Micros,
+) -> Vec<&'a str> {
     let (scenario, timeline) = (judge.scenario(), judge.timeline);
     let runs = |node: &str| timeline.running[node].covers(from, to);
     let withholds = |relay: &str| {

@@ -44,6 +44,7 @@ pub fn wrap(
             seed,
             scripts: scripts.collect(),
             plans: VecDeque::new(),
+            earlier: Vec::new(),
             up: BTreeSet::new(),
         },
         stream,
@@ -80,6 +81,8 @@ struct Relay {
     scripts: Vec<Script>,
     /// Nothing crosses the other links, so a lie there would spoil nothing.
     up: BTreeSet<LinkId>,
+    /// The last topology of each other t, whose flights may still be on their way.
+    earlier: Vec<rankcast_topology::Mesh>,
     /// Newest first.
     plans: VecDeque<(rankcast_topology::Hash, Signed<Plan>, Plan)>,
 }
@@ -96,7 +99,11 @@ impl Relay {
             Input::Link { link, up: true } => _ = self.up.insert(*link),
             Input::Link { link, up: false } => _ = self.up.remove(link),
             Input::Key(key) => self.me.key = (**key).clone(),
-            Input::Topology(mesh) => self.me.mesh = mesh.clone(),
+            Input::Topology(mesh) => {
+                let before = std::mem::replace(&mut self.me.mesh, mesh.clone());
+                self.earlier.push(before);
+                self.earlier.retain(|earlier| earlier.code.t != mesh.code.t);
+            }
             Input::Message { topic: Topic::Plan, bytes, .. } => {
                 let held = |hash| self.plans.iter().find(|held| held.0 == hash).map(|held| held.1.clone());
                 let Some(plan) = decode(bytes).and_then(|message: PlanMessage| message.plan(held)) else {

@@ -195,8 +195,9 @@ impl<'a> Emission<'a> {
         let header = parcel.label.header.peek().ok()?;
         let (.., plan) = relay.plans.iter().find(|(hash, ..)| *hash == header.plan)?;
         let mut plan = Cow::Borrowed(plan);
-        if narrowness(&relay.me.mesh, header.code).is_some() {
-            plan.to_mut().narrow(&relay.me.mesh, header.code);
+        let mesh = relay.earlier.iter().find(|mesh| mesh.code.t == header.code.t).unwrap_or(&relay.me.mesh);
+        if narrowness(mesh, header.code).is_some() {
+            plan.to_mut().narrow(mesh, header.code);
         }
         Some(Self { relay, header, width: plan.stages.get(usize::from(parcel.label.stage))?.width, plan })
     }

@@ -302,8 +302,13 @@ fn tell_receivers(head: &Verified<Head>, before: Option<&Head>, routes: &Routes,
         None => Carriage::Soft,
     };
     // Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
-    let period = |head: &Head| head.serial / METERED_PERIOD.as_micros() as u64;
-    let is_for_all = same.is_none_or(|before| period(head) != period(before));
+    let is_for_all = same.is_none_or(|before| {
+        // Serials count microseconds, but only heartbeats after the signer's wall clock has stepped back.
+        let beats = METERED_PERIOD.div_duration_f64(HEARTBEAT) as u64;
+        let period =
+            if head.serial - before.serial <= beats { beats } else { METERED_PERIOD.as_micros() as u64 };
+        head.serial / period != before.serial / period
+    });
     let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver).map(|(link, _)| link);
     flood(head, carriage, receivers.filter(|&link| is_for_all || !routes.mesh.is_metered(link)), routes, out);
 }

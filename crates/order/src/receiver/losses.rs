@@ -12,8 +12,8 @@ use crate::routes::Routes;
 pub(super) struct Owed {
     /// All from here on, which were not known to have expired when it was made.
     pub from: Seq,
-    /// Whether its history shows that it goes on from where it had got to. It is then also owed the earlier ones that the
-    /// receiver never had, as after an outage.
+    /// Whether its history shows that it goes on from where it had got to. It is then also owed the earlier ones, whether it or
+    /// its receiver was away.
     pub resumed: bool,
 }
 
@@ -34,10 +34,7 @@ impl Losses {
         routes: &Routes,
         out: &mut Outbox,
     ) {
-        let mut first = owed.from.max(seqs.start);
-        if owed.resumed {
-            first = first.min(seen.first_unseen(seqs.start));
-        }
+        let first = if owed.resumed { seqs.start } else { owed.from.max(seqs.start) };
         if first >= seqs.end {
             return;
         }

@@ -211,7 +211,7 @@ fn a_subscription_that_stalls_past_expiry_asks_for_nothing_that_is_gone() {
 
 #[test]
 fn asking_for_batches_that_have_expired_is_no_loss_at_the_receiver() {
-    for (restarts, history) in [(false, 0), (false, 7), (true, 0)] {
+    for (restarts, history) in [(false, 0), (true, 0)] {
         let mut world = World::new(&chain(), 1);
         world.load(10, 100, secs(60));
         if restarts {
@@ -226,6 +226,17 @@ fn asking_for_batches_that_have_expired_is_no_loss_at_the_receiver() {
         assert_eq!(world.counter("x", Counter::Expired), 0);
         assert!(!world.events.iter().any(|(_, event)| matches!(event, Event::Expired { .. })));
     }
+}
+
+#[test]
+fn what_expired_while_a_subscriber_was_away_is_a_loss_once_it_resumes() {
+    let mut world = World::new(&chain(), 1);
+    world.load(10, 100, secs(60));
+    let client = world.subscribe("x", Start::After { next: 5, history: 7 });
+    world.run(secs(2));
+    let missed: u64 = world.clients[client].gaps.iter().map(|(gap, _)| gap.end - gap.start).sum();
+    assert!(missed > 100);
+    assert_eq!(world.counter("x", Counter::Expired), missed);
 }
 
 #[test]

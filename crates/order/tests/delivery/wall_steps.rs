@@ -1,6 +1,9 @@
 //! Stops that only wall clocks show, as they are set right afterwards.
 
-use rankcast_wire::{Age, api::Start};
+use rankcast_wire::{
+    Age,
+    api::{Start, StreamState},
+};
 
 use crate::{
     chain,
@@ -69,5 +72,20 @@ fn wall_clocks_that_step_in_turn_cost_no_age() {
                 .iter()
                 .all(|got| got.age.is_some_and(|age| age < got.latency + ms(100)))
         );
+    }
+}
+
+/// This world's wall clocks stand still, so serials rise by one, as after a step back.
+#[test]
+fn a_metered_receiver_is_live_again_after_a_cut_while_the_writers_wall_clock_is_behind() {
+    let mut sample = chain();
+    sample.draft.links.iter_mut().for_each(|link| link.metered = link.name == "b--x");
+    let mut world = World::new(&sample, 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(60));
+    for (is_cut, state) in [(true, StreamState::Silent), (false, StreamState::Live)] {
+        world.set_cut("a--b", is_cut);
+        world.run(secs(40));
+        assert_eq!(world.clients[x].state(), state);
     }
 }

@@ -5,11 +5,17 @@ use std::collections::BTreeMap;
 use rankcast_evidence::{Offence, Proof, ProofFile};
 use rankcast_plan::{BoundPlan, Plan};
 use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Role, Signed, Topology, all_operators};
-use rankcast_wire::{Event, Outbox, Topic, encode};
+use rankcast_wire::{
+    Carriage, Event, Outbox, Topic,
+    disk::{Done, Op},
+    encode,
+};
 
 use super::{message::Message, store};
 
 pub const FILE_PREFIX: &str = "proof-";
+/// The disk's tokens for proofs begin far above those for reads.
+const FIRST_TOKEN: u64 = 1 << 62;
 
 pub struct Case {
     pub offence: Offence,
@@ -30,6 +36,16 @@ pub struct Bogus;
 #[derive(Default)]
 pub struct Docket {
     cases: BTreeMap<PublicKey, Case>,
+    /// The keys whose proofs are not known to be on the disk, by their tokens.
+    unsaved: BTreeMap<u64, (PublicKey, Save)>,
+    saves: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Save {
+    First,
+    Failed,
+    Again,
 }
 
 /// Whether a node under `mesh` takes proofs whose topology has this signer. A topology lists its earlier operators, but for
@@ -97,11 +113,33 @@ impl Docket {
         out: &mut Outbox,
     ) -> Result<Option<PublicKey>, Bogus> {
         let (accused, key) = proof.accused(plan).ok_or(Bogus)?;
-        let file = file_name(mesh, plan, accused, key);
+        let (file, token) = (file_name(mesh, plan, accused, key), FIRST_TOKEN + self.saves);
         let Some(case) = self.open(mesh, proof, plan, &file)? else { return Ok(None) };
-        store::save(file, case.file.to_bytes(), out);
+        case.save(token, out);
         case.tell(mesh, out);
+        self.unsaved.insert(token, (key, Save::First));
+        self.saves += 1;
         Ok(Some(key))
+    }
+
+    /// Takes the disk's answer, and returns whether it needs no alarm, being to a later try. A disk that refused a proof
+    /// has probably refused its event too.
+    pub fn saved(&mut self, mesh: &Mesh, done: &Done, out: &mut Outbox) -> bool {
+        let Some((key, save)) = self.unsaved.remove(&done.token) else { return false };
+        if done.result.is_err() {
+            self.unsaved.insert(done.token, (key, Save::Failed));
+        } else if save == Save::Again {
+            self.cases[&key].tell(mesh, out);
+        }
+        save == Save::Again
+    }
+
+    /// Tries again to save the proofs that the disk has refused.
+    pub fn save_again(&mut self, out: &mut Outbox) {
+        for (&token, (key, save)) in self.unsaved.iter_mut().filter(|(_, (_, save))| *save == Save::Failed) {
+            *save = Save::Again;
+            self.cases[key].save(token, out);
+        }
     }
 
     /// Saves a proof that is held off, and opens no case. If the node restarts meanwhile, it loads the proof and offers it.
@@ -141,19 +179,25 @@ impl Docket {
     }
 
     /// Answers a neighbour that holds the topology `theirs`.
-    pub fn send(&self, relay: NodeId, theirs: Hash, link: LinkId, out: &mut Outbox) {
+    pub fn send(&self, relay: NodeId, theirs: Hash, (link, carriage): (LinkId, Carriage), out: &mut Outbox) {
         if let Some(Case { file, .. }) = self.cases().get(&relay) {
             let topology = (file.topology.hash() != theirs).then(|| file.topology.clone());
-            out.send(
+            out.send_by(
+                carriage,
                 link,
                 Topic::Gossip,
-                &Message::Proof { proof: encode(&file.proof), plan: file.plan.clone(), topology },
+                encode(&Message::Proof { proof: encode(&file.proof), plan: file.plan.clone(), topology }),
             );
         }
     }
 }
 
 impl Case {
+    fn save(&self, token: u64, out: &mut Outbox) {
+        let file = self.path.trim_start_matches("data/").into();
+        out.disk(token, Op::Replace { file, bytes: self.file.to_bytes() });
+    }
+
     fn tell(&self, mesh: &Mesh, out: &mut Outbox) {
         if let Some(relay) = self.holder {
             out.event(Event::Named { relay: mesh.node_name(relay), proof: Some(self.path.clone()) });

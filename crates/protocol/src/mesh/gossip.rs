@@ -128,7 +128,7 @@ impl MeshLane {
             Message::Excuse(signed) => self.carry_excuse(link, signed, &mut out.io)?,
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
-                self.docket.send(relay, topology, link, &mut out.io);
+                self.docket.send(relay, topology, (link, Carriage::Reliable), &mut out.io);
             }
             Message::Proof { proof, plan, topology } if self.afford(link, HEAVY, &out.io) => {
                 let key = self.docket.offer(&self.me.mesh, (&proof, plan, topology), &mut out.io).ok()?;
@@ -204,18 +204,15 @@ impl MeshLane {
             _ => {}
         }
         self.offers.hello(link, named);
-        // Keepers and receivers act on no proof but their own.
-        if matches!(self.role, Some(Role::Relay | Role::Source | Role::Monitor)) {
-            for &(relay, key) in named {
-                // The answer comes after the newer topology, which may be the first to list the key.
-                let listed = version > mesh.version || mesh.key(relay) == Some(key);
-                if listed
-                    && !self.docket.is_settled(key)
-                    && self.afford(link, 10, out)
-                    && self.offers.add((relay, key), link, out.now)
-                {
-                    self.ask_for_proof(relay, link, out);
-                }
+        for &(relay, key) in named {
+            // The answer comes after the newer topology, which may be the first to list the key.
+            let listed = version > mesh.version || mesh.key(relay) == Some(key);
+            if listed
+                && !self.docket.is_settled(key)
+                && self.afford(link, 10, out)
+                && self.offers.add((relay, key), link, out.now)
+            {
+                self.ask_for_proof(relay, link, out);
             }
         }
     }
@@ -303,7 +300,7 @@ impl MeshLane {
         }
     }
 
-    /// Sends a new proof toward each monitor unasked, which saves a round trip on every link. Others ask for it.
+    /// Sends a new proof toward each monitor unasked and in one burst, which saves two round trips on every link. Others ask for it.
     pub(super) fn push_proof(&mut self, key: Option<PublicKey>, from: Option<LinkId>, out: &mut Outbox) {
         let settled = key.filter(|&key| self.docket.is_settled(key));
         let Some((relay, key)) = settled.and_then(|key| holder(&self.me.mesh, key)).zip(settled) else {
@@ -314,7 +311,7 @@ impl MeshLane {
         let next = |monitor| routes.next(monitor, 0, |link| up.contains(&link) && Some(link) != from);
         for link in BTreeSet::from_iter(routes.monitors().into_iter().filter_map(next)) {
             if !self.offers.has(link, (relay, key)) {
-                self.docket.send(relay, self.me.mesh.hash(), link, out);
+                self.docket.send(relay, self.me.mesh.hash(), (link, Carriage::Burst), out);
             }
         }
     }

@@ -16,6 +16,7 @@ use super::{
     docket::{Case, Docket},
     entries::Entries,
     heard::{Heard, node_status},
+    logged::Logged,
     progress::Progress,
     record::Recorder,
     suspicions::Suspicions,
@@ -29,6 +30,7 @@ const DOUBT: Duration = Duration::from_secs(60);
 pub struct Overview {
     heard: BTreeMap<NodeId, Heard>,
     newest: BTreeMap<NodeId, Newest>,
+    pub logged: Logged,
     allowances: Allowances,
     recorder: Recorder,
     charges: Charges,
@@ -54,9 +56,7 @@ impl Overview {
         if !self.newest.entry(progress.node).or_default().take(&progress, me.node) {
             return Ok(());
         }
-        let last = self.heard.get(&progress.node).map(|heard| heard.progress.clone());
-        let same_run = last.filter(|last| last.number.0 == progress.number.0);
-        let logged = same_run.and_then(|last| last.events.last().map(|&(number, _)| number)).unwrap_or(0);
+        let logged = self.logged.take(&progress);
         let fresh = progress.events.iter().filter(|&&(number, _)| number > logged);
         for event in fresh.filter_map(|(_, json)| serde_json::from_str::<Event>(json).ok()) {
             self.note(mesh, progress.node, &event, out.now);

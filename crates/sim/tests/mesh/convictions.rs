@@ -69,10 +69,9 @@ fn a_liar_at_the_end_of_many_long_links_is_named_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: its proof comes late")]
 fn a_liar_is_named_in_time_at_any_monitor_that_a_message_could_reach_by_then() {
     assert!(is_named_in_time(8, 48_000));
-    assert!(is_named_in_time(16, 48_000), "known bug: its proof comes late");
+    assert!(is_named_in_time(16, 48_000), "its proof comes late");
 }
 
 /// One in which it has been named.
@@ -181,4 +180,45 @@ fn a_revoked_operators_key_frames_nobody() {
     wipe(&mut rig, &["m"]);
     assert_eq!((rig.status("m").version, named(&mut rig)), (3, Vec::new()));
     assert!(!rig.events.iter().any(|(_, event)| matches!(event, Event::Named { .. })));
+}
+
+#[test]
+fn every_node_saves_a_proof() {
+    let sample =
+        Sample::new().stream("s", &["a", "liar"]).attach("m", Role::Monitor, &["a"]).link("a", "liar");
+    let rig = exposed(&sample.receiver("x", &["liar"]).receiver("other", &["a"]));
+    for node in ["s", "s-k1", "s-k2", "s-k3", "a", "x", "other", "m"] {
+        let mut own = rig.events.iter().filter(|(by, _)| by == node);
+        assert!(own.any(|(_, event)| matches!(event, Event::Named { proof: Some(_), .. })), "{node}");
+    }
+}
+
+#[test]
+fn a_proof_that_a_full_disk_refused_is_saved_once_there_is_room() {
+    let mut rig = with_liar(&sample(Some(("liar", "liar"))));
+    rig.world.disk(rig.id("m")).capacity = Some(0);
+    rig.load(1000);
+    assert_eq!(named(&mut rig), ["liar"]);
+    rig.world.disk(rig.id("m")).capacity = None;
+    rig.wait(12_000);
+    ["a", "e", "m"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    rig.world.start(rig.id("m"));
+    rig.wait(1000);
+    assert_eq!(named(&mut rig), ["liar"]);
+}
+
+#[test]
+fn the_labs_liar_outlasts_changes_of_t_with_flights_on_their_way() {
+    let mut sample =
+        Sample::new().stream("s", &["liar"]).receiver("x", &["liar"]).attach("m", Role::Monitor, &["liar"]);
+    sample.draft.quarantine = false;
+    let mut rig = with_liar(&sample);
+    rig.set("s", "liar", Conditions { delay: Duration::from_millis(100), ..Conditions::default() });
+    for t in [2, 6, 3] {
+        rig.load(2000);
+        sample.draft.t = t;
+        rig.change(&sample, "operator");
+    }
+    rig.load(2000);
+    assert_eq!(named(&mut rig), ["liar"]);
 }

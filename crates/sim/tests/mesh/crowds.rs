@@ -57,7 +57,6 @@ fn the_only_proof_outlives_a_restart_during_its_hold_off() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the second liar is not named")]
 fn a_brief_second_liar_is_named_though_only_one_of_its_crowd_is_up() {
     for witness in 0..CROWD {
         let leaves = [(); 2].map(|()| Arc::new(Leave::default()));
@@ -74,7 +73,7 @@ fn a_brief_second_liar_is_named_though_only_one_of_its_crowd_is_up() {
         rig.load(5000);
         assert!(leaves.iter().all(|leave| leave.0.load(Relaxed) == 0));
         let named = named(&mut rig);
-        assert_ne!(named, ["first"], "known bug: the second liar is not named by x{witness}");
+        assert_ne!(named, ["first"], "the second liar is not named by x{witness}");
         assert_eq!(named, ["first", "second"]);
     }
 }

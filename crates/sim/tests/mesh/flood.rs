@@ -63,7 +63,10 @@ fn a_proof_reaches_the_source_and_the_monitor_through_a_flood_of_gossip() {
     });
     let mut namings: Vec<_> = namings.collect();
     namings.sort();
-    assert_eq!(namings, ["a", "b", "c", "m", "s", "x"].map(|node| format!("{node} names h")));
+    assert_eq!(
+        namings,
+        ["a", "b", "c", "m", "s", "s-k1", "s-k2", "s-k3", "x"].map(|node| format!("{node} names h"))
+    );
     for node in ["a", "b", "c", "m", "s"] {
         assert!(rig.world.counters(rig.id(node))[Counter::Throttled] > 100, "{node} was not flooded");
     }

@@ -427,3 +427,22 @@ fn a_link_that_loses_much_and_damages_a_little_is_reported_for_both() {
     assert!(both.contains(&LinkFault::Corrupting), "{both:?}");
     assert!(both.contains(&LinkFault::Lossy), "damage hides a link's loss");
 }
+
+#[test]
+fn a_monitor_that_restarts_logs_no_alarm_again_and_still_shows_it() {
+    let mut rig = Rig::new(&one_relay());
+    rig.load(1000);
+    rig.world.kill(rig.id("s-k1"));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.load(15_000);
+    let logged = |rig: &Rig| {
+        let reported = |event: &Event| matches!(event, Event::Reported { what, .. } if matches!(**what, Event::Alarm { .. }));
+        rig.events.iter().filter(|(node, event)| node == "m" && reported(event)).count()
+    };
+    let before = logged(&rig);
+    restart(&mut rig, "m");
+    rig.wait(30_000);
+    assert!(before > 0 && logged(&rig) == before, "{before}, and then {}", logged(&rig));
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"]);
+}

@@ -298,6 +298,8 @@ fn a_liar_must_be_named_within_five_seconds() {
     name(&mut records, "monitor", "a", 24.6);
     breaks(&records, &[Rule::LateNaming]);
     name(&mut records, "near", "a", 24.0);
+    breaks(&records, &[Rule::LateNaming]);
+    name(&mut records, "monitor", "a", 24.4);
     let named = &breaks(&records, &[]).named[0];
     assert_eq!((named.after_s, named.after_first_s), (4.5, 23.5));
 }
@@ -358,7 +360,7 @@ fn the_five_seconds_run_from_when_a_held_lie_is_let_go() {
         let mut records = Records { seen: lying("far").seen, ..clean(&liars) };
         name(&mut records, "monitor", "a", deadline + 0.1);
         breaks(&records, &[Rule::LateNaming]);
-        name(&mut records, "near", "a", deadline);
+        name(&mut records, "monitor", "a", deadline);
         breaks(&records, &[]);
     }
 }
@@ -420,6 +422,7 @@ fn beside_another_liars_it_counts_if_the_plan_leaves_it_no_other_way() {
 fn naming_an_honest_relay_fails_unless_a_liar_says_it() {
     let mut records = lying("near");
     name(&mut records, "near", "a", 1.0);
+    name(&mut records, "monitor", "a", 1.0);
     name(&mut records, "a", "b", 1.0);
     breaks(&records, &[]);
     name(&mut records, "monitor", "b", 2.0);
@@ -429,7 +432,7 @@ fn naming_an_honest_relay_fails_unless_a_liar_says_it() {
 #[test]
 fn naming_a_liar_before_its_first_lie_fails() {
     let mut records = lying("near");
-    name(&mut records, "near", "a", 0.1);
+    name(&mut records, "monitor", "a", 0.1);
     breaks(&records, &[Rule::HonestNamed]);
 }
 
@@ -463,7 +466,7 @@ fn saved_records_get_the_same_verdict_even_with_a_torn_last_line() {
     let (folder, mut records) = (tempfile::tempdir().unwrap(), lying("near"));
     cut_near(&mut records, 0.0, 29.0);
     expire_first_three(&mut records);
-    name(&mut records, "near", "a", 24.0);
+    name(&mut records, "monitor", "a", 24.0);
     records.write(folder.path()).unwrap();
     let log = folder.path().join("nodes/far/received.jsonl");
     std::fs::write(&log, std::fs::read_to_string(&log).unwrap() + "{\"at_us\":1").unwrap();

@@ -43,6 +43,8 @@ pub(super) const HOST_DELAY: Duration = Duration::from_millis(3);
 /// The smallest window, and the first on a link with no declared capacity, in packets.
 const LEAST: f64 = 8.0;
 const FIRST: f64 = 40.0;
+/// The window during a burst. QUIC spreads a window over a round trip, so this sends a proof within a tenth of one.
+const BURST: f64 = 512.0;
 /// A window that has not been filled for this long says nothing of the path any more.
 const UNUSED: Duration = Duration::from_secs(2);
 /// What a cut leaves of the window that fits, so that the queue drains.
@@ -231,7 +233,8 @@ impl Yielding {
 }
 
 impl Controller for Yielding {
-    fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        self.gate.burst.store(self.gate.burst.load(Relaxed).saturating_sub(bytes), Relaxed);
         self.follow_pause(now);
         self.share.measure(now);
         let round_trip = self.path.least();
@@ -292,6 +295,9 @@ impl Controller for Yielding {
     fn window(&self) -> u64 {
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
         let packets = packets + self.gate.pings.load(Relaxed) as f64;
+        let bursts = self.gate.burst.load(Relaxed) > 0 && !self.phase.has_found_path_full();
+        let packets =
+            if bursts { packets.max(BURST.min(self.path.holds(self.rate) / self.packet)) } else { packets };
         let span = self.path.usual() + self.path.busy + HOST_DELAY;
         (packets * self.packet).max(self.share.of(self.rate) * span.as_secs_f64()) as u64
     }
