@@ -108,7 +108,8 @@ pub fn search<R: Read + Seek>(
             let earlier = earlier.entry(stream).or_default();
             if search.is_wanted(&label) {
                 // A batch's first record stands, as a later one may have another time.
-                let new = RangeSet::from_iter(earlier.gaps(&seqs));
+                let unread = search.coverage[&stream].recorded.gaps(&seqs);
+                let new = RangeSet::from_iter(earlier.gaps(&seqs).chain(unread));
                 let Some(Block::Commits(commits)) = reader.block()? else {
                     let coverage = search.coverage.entry(stream).or_default();
                     new.into_iter().for_each(|unread| coverage.recorded.remove(unread));
