@@ -24,3 +24,9 @@ A reading includes what was passed over *at that same receiver*. No wait can nam
 A stale batch does, unless the application says otherwise. The manual's own example acts only `if batch.is_fresh(10)`, and then acknowledges. So `is_fresh` records its answer, though a question with an effect is unusual. With a separate call alone, every program that was written from that example would have gone on confirming what it dropped.
 
 "Left out" travels as a receipt under a name that no consumer can have. A writer of 0.5.0 passes it over, so it needs no new topology format. A source reports it at the end of a slice, and does not end the wait early, or a client of 0.5.0 would ask again without a pause.
+
+## Under faults
+
+The testers' load script ran with a judge that knows of left-out batches, on a host with up to ten runnable threads for each core. In a dozen runs no receipt was false. None was clean, as final waits timed out: the consumer had yet to read the batch, its receiver's disk had been wiped, or it was stale and an earlier run may have had it. A few more waits in those runs were not traced. They fit the [scattered waits](bugs/receipts-first-fixes-broke.md) that were mended afterwards.
+
+A tester had seen replies of 23 to 38 s old time out with no restart. That showed again on the same seed. In the case that I traced, the consumer first read the batch 9 s after the wait had ended.

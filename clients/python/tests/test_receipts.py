@@ -1,6 +1,7 @@
 """Waiting until receivers have a batch."""
 
 import pickle
+import time
 
 import pytest
 from conftest import Mesh
@@ -73,6 +74,8 @@ def test_a_batch_that_the_consumer_finds_too_old_is_not_taken(mesh: Mesh) -> Non
         Publisher("dispatch", [mesh / "source-1"]) as publisher,
         Subscriber([mesh / "receiver-1"], [Oldest("north")], consumer="c") as subscriber,
     ):
+        # A receiver vouches that no earlier run had a batch only if it is clearly older than that.
+        time.sleep(4)
         refused, taken = publisher.send(b"refused"), publisher.send(b"taken anyway")
         batches = (event for event in subscriber if isinstance(event, Batch))
         first, second = next(batches), next(batches)
