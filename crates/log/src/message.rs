@@ -230,6 +230,9 @@ pub struct MoreNews {
     /// How long its last or its present sync has taken, if that is over a beat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_sync: Option<Duration>,
+    /// It has yet to copy due batches that a peer holds.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_copying: bool,
 }
 
 /// Word that an epoch's writer owes its place to failovers alone.

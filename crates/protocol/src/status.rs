@@ -137,7 +137,7 @@ pub struct Log {
     /// A keeper's own disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
-    /// A keeper has yet to copy batches past the retention time that a peer holds.
+    /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copying: bool,
 }

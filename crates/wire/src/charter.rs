@@ -219,7 +219,7 @@ pub struct LogStatus {
     /// A keeper's own disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
-    /// A keeper has yet to copy batches past the retention time that a peer holds.
+    /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_copying: bool,
 }

@@ -1,5 +1,7 @@
 //! Which source a keeper obeys, and what it promises.
 
+use std::time::Duration;
+
 use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{Epoch, Outbox, Time};
 
@@ -18,6 +20,10 @@ use crate::{
 
 /// How many of the latest batches a new writer of release 0.5.0 is told the numbers of.
 const UNPACKED_RECEIPTS: usize = 4096;
+
+/// Any other is told of more only as far as its link carries them in this time, since a failover waits for the promise.
+const PROMISE_TIME: Duration = Duration::from_millis(300);
+const PACKED_BYTES: u64 = 16;
 
 /// A claim that this process has granted.
 #[derive(Clone, Copy)]
@@ -175,7 +181,13 @@ impl Replica {
         // what is known to be committed.
         let (index, epoch) = (self.store.index(), grant.fence.epoch);
         let upto = if era(index.tip().epoch) < era(epoch) { self.commit } else { index.tip().index };
-        let (plain, packed) = if grant.unpacks { (0, REMEMBERED) } else { (UNPACKED_RECEIPTS, 0) };
+        let crossing = group.slowest_crossing(REMEMBERED as u64 * PACKED_BYTES, &[source]);
+        let fitting = (REMEMBERED as f64 * PROMISE_TIME.div_duration_f64(crossing)) as usize;
+        let (plain, packed) = if grant.unpacks {
+            (0, fitting.clamp(UNPACKED_RECEIPTS, REMEMBERED))
+        } else {
+            (UNPACKED_RECEIPTS, 0)
+        };
         let ledger = index.ledger(upto);
         let terms = Terms {
             epoch,

@@ -421,6 +421,7 @@ impl Replica {
         self.report_abandoned(group, out);
         self.drop_damaged_end(group, out);
         self.review(group, out);
+        self.tell_of_refill(group, out);
         self.explain_absence(group, out);
         self.announce(group, out);
     }

@@ -85,6 +85,7 @@ impl Replica {
         news.has_relay |=
             self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
         let slow_sync = Some(BEAT * self.store.sync_beats()).filter(|&time| time > BEAT);
+        let is_copying = self.is_refilling(group, out.now);
         // A source that is not heard here could not take its stream back, and would only depose the writer.
         let stand_in =
             self.fencing.stand_in.filter(|it| it.home != to || self.fencing.detector.hears(to, out.now));
@@ -93,7 +94,7 @@ impl Replica {
             &Message::Report(
                 report,
                 Some(news),
-                Tail(MoreNews { stand_in, lost: self.stock.lost(), slow_sync }),
+                Tail(MoreNews { stand_in, lost: self.stock.lost(), slow_sync, is_copying }),
             ),
             out,
         );

@@ -44,6 +44,8 @@ pub struct Tenure {
     standing: Standing,
     /// Its disk id is new, and it has yet to count.
     is_refilling: bool,
+    /// It counts on a new disk, and operators have yet to hear that it has copied all.
+    is_refill_untold: bool,
     /// When it last heard a writer or a majority.
     in_touch: Time,
     /// That was so long ago, at its last review, that it may have lost its seat unawares.
@@ -66,6 +68,7 @@ impl Tenure {
             doubt: None,
             standing: Standing::Outside(out.now),
             is_refilling: disk.is_none(),
+            is_refill_untold: false,
             in_touch: out.now,
             is_cut_off: false,
             roll: Arc::default(),
@@ -198,12 +201,20 @@ impl Replica {
         let index = self.store.index();
         let is_founder =
             index.charter(0).or(index.charter(1)).is_some_and(|it| it.seats.holds(group.me, self.tenure.run));
-        if std::mem::take(&mut self.tenure.is_refilling) && index.tip().index > 1 && !is_founder {
+        self.tenure.is_refill_untold |=
+            std::mem::take(&mut self.tenure.is_refilling) && index.tip().index > 1 && !is_founder;
+        self.tell_of_refill(group, out);
+        // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
+        self.retention.forget_soon(self.oldest, out.now);
+    }
+
+    /// Operators replace the next disk on this word, so it waits for the due batches too.
+    pub fn tell_of_refill(&mut self, group: &mut Group, out: &mut Outbox) {
+        if self.tenure.is_refill_untold && !self.is_refilling(group, out.now) {
+            self.tenure.is_refill_untold = false;
             let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);
         }
-        // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
-        self.retention.forget_soon(self.oldest, out.now);
     }
 
     /// Tells operators why it has long had no seat.

@@ -120,6 +120,14 @@ impl Reports {
         self.more.insert(keeper, more);
     }
 
+    /// Whether every listed keeper that is heard has yet to copy due batches.
+    pub fn all_copy(&self, group: &Group, now: Time) -> bool {
+        let mut listed =
+            self.recent(now).filter(|(keeper, _)| group.stream.keepers.contains(keeper)).peekable();
+        listed.peek().is_some()
+            && listed.all(|(keeper, _)| self.more.get(&keeper).is_some_and(|it| it.is_copying))
+    }
+
     pub fn stand_in(&self, keeper: NodeId) -> Option<StandIn> {
         self.more.get(&keeper)?.stand_in
     }

@@ -159,9 +159,12 @@ impl Seating {
             .count();
         let spares = group.members.iter().copied().filter(|keeper| !listed.contains(keeper));
         let (seated, free): (Vec<_>, Vec<_>) = spares.partition(|&spare| charter.names(spare));
+        // A slow spare is still sent the log, so that its pace stays known, and stands in for nobody.
+        let (slow, free): (Vec<_>, Vec<_>) =
+            free.into_iter().partition(|&spare| gone > 0 && self.is_slow(spare));
         let called =
             free.into_iter().filter(|&spare| is_heard(spare)).take(gone.saturating_sub(seated.len()));
-        listed.iter().copied().chain(called).chain(seated).collect()
+        listed.iter().copied().chain(called).chain(seated).chain(slow).collect()
     }
 
     fn follow_candidates(&mut self, pipeline: &Pipeline, reports: &Reports, now: Time) {

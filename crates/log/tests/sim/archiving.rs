@@ -474,3 +474,42 @@ fn a_dead_keeper_with_a_larger_disk_holds_no_subscriber_back_while_the_others_le
 fn what_one_keeper_alone_has_room_for_outlasts_its_long_absence() {
     assert_eq!(oldest(&without_the_one_holder()), 1, "known bug: due batches expire");
 }
+
+#[test]
+fn a_new_disk_is_reported_as_refilled_only_once_it_has_the_due_batches() {
+    let (world, load) = &mut with_an_archive();
+    world.wipe(KEEPER);
+    world.start(KEEPER);
+    assert!((0..500).any(|_| {
+        load.run(20, world);
+        world.alarmed(KEEPER, "disk_refilled")
+    }));
+    assert!(Survivor::of(world, KEEPER).serves(1));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a subscriber waits")]
+fn any_number_of_batches_that_are_damaged_at_every_keeper_are_given_up() {
+    let (world, damaged) = (&mut keeping(1, 600, None), 130);
+    for request in 1..=2 * damaged {
+        let publish = Publish { payload: format!("batch {request:04}").into(), ..publish("p", request) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+    }
+    Load::new().run(2 * RETENTION.as_millis() as u64, world);
+    for host in KEEPERS {
+        let stored = contents(&mut world.hosts[host].disk);
+        for seq in (1..=damaged).map(|nth| 2 * nth) {
+            let text = format!("batch {seq:04}");
+            let at = stored.windows(text.len()).position(|bytes| bytes == text.as_bytes()).unwrap();
+            world.hosts[host].disk.damage(8 * at as u64);
+        }
+    }
+    for seq in (1..=2 * damaged).chain(1..=2 * damaged) {
+        KEEPERS.into_iter().for_each(|host| world.read(host, seq..seq + 1));
+        world.run(ms(5));
+    }
+    world.run(ms(1000));
+    let lost = world.writer(SOURCE).unwrap().lost().len() as u64;
+    assert!(lost > 100);
+    assert_eq!(lost, damaged, "known bug: a subscriber waits");
+}

@@ -268,3 +268,30 @@ fn a_writer_that_has_no_processor_for_a_quarter_of_a_second_stays_the_writer() {
     load.run(1000, world);
     assert!(world.takeovers.is_empty(), "known bug: a writer that only stalled is deposed");
 }
+
+#[test]
+fn a_standby_on_narrow_links_takes_over_within_a_second_however_many_batches_the_log_holds() {
+    let (world, _) = &mut automatic(3);
+    let standby = world.hosts[STANDBY].node;
+    world.amend(|topology| {
+        topology.streams.values_mut().for_each(|stream| stream.rate = 50_000);
+        let links =
+            topology.links.values_mut().filter(|link| link.ends.iter().any(|end| end.node == standby));
+        links.flat_map(|link| &mut link.ends).for_each(|end| end.capacity = Some(2_000_000));
+    });
+    world.run(ms(1000));
+    for request in 1..=17_000 {
+        let publish = Publish {
+            payload: "x".into(),
+            valid_for_ms: Some(2000 + request % 3),
+            ..publish("p", request.into())
+        };
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+        world.run(ms(1) / 40);
+    }
+    world.run(ms(200));
+    world.kill(SOURCE);
+    world.byte_us = 4;
+    world.run(ms(800));
+    assert!(epoch(world, STANDBY).is_some());
+}

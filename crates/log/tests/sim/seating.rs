@@ -302,3 +302,16 @@ fn a_keeper_that_is_cut_off_from_the_log_does_not_go_on_counting() {
     world.cut.clear();
     finish(world, load);
 }
+
+#[test]
+fn a_slow_spare_makes_way_for_the_next() {
+    let ([a, b, c, slow, next], (world, load)) = (keepers(), &mut busy(5));
+    world.relist(&[a, b, c]);
+    load.run(1000, world);
+    world.kill(a);
+    load.run(4000, world);
+    assert_eq!(world.seated(SOURCE), [b, c, slow]);
+    world.hosts[slow].disk_free = world.now + ms(4800);
+    load.run(4500, world);
+    assert_eq!(world.seated(SOURCE), [b, c, next]);
+}

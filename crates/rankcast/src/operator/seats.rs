@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State};
-use rankcast_topology::{Format, StreamId, Topology, majority_of};
+use rankcast_topology::{Format, Role, StreamId, Topology, majority_of};
 
 /// The words of a stream's sources and keepers that are no older than `age`, freshest first.
 pub fn reports<'a>(
@@ -90,13 +90,29 @@ pub fn check_quorum_stays(
             deleted.join(", ")
         );
     }
+    check_copies_stay(nodes, in_force, next, stream)
+}
+
+/// Refuses to delete keepers while all that stay still copy batches past the retention time.
+pub fn check_copies_stay(
+    nodes: &[NodeStatus],
+    in_force: &Topology,
+    next: &Topology,
+    stream: StreamId,
+) -> Result<()> {
+    let stays = |keeper| next.keeper_key(stream, keeper).is_some();
     let heard = reports(nodes, in_force, stream, Duration::MAX);
-    let keepers = || heard.iter().filter(|(node, _)| keeps(in_force, &node.name));
-    let staying = Vec::from_iter(keepers().filter(|(node, _)| keeps(next, &node.name) && is_live(node)));
+    let of_role = |role| heard.iter().filter(move |(node, _)| node.role == role);
+    let staying = Vec::from_iter(
+        of_role(Role::Keeper)
+            .filter(|(node, _)| in_force.node_named(&node.name).is_some_and(stays) && is_live(node)),
+    );
+    let all_copy = match staying.is_empty() {
+        true => of_role(Role::Source).any(|(_, log)| log.copying),
+        false => staying.iter().all(|(_, log)| log.copying),
+    };
     ensure!(
-        keepers().all(|(node, _)| keeps(next, &node.name))
-            || staying.is_empty()
-            || staying.iter().any(|(_, log)| !log.copying),
+        !all_copy || in_force.keepers_and_spares(stream).all(stays),
         "nothing was applied: the keepers of stream {} that stay are still copying its older batches, which would be lost \
          with those that go. Apply again once they have them",
         in_force.stream_name(stream)

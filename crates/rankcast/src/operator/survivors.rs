@@ -5,7 +5,12 @@ use rankcast_protocol::status::{DiskStatus, Log, NodeStatus};
 use rankcast_topology::{Role, StreamId, Topology, draft::Order};
 use rankcast_wire::Seq;
 
-use super::{Session, apply::RECENT, order::Survey, seats::reports};
+use super::{
+    Session,
+    apply::RECENT,
+    order::Survey,
+    seats::{check_copies_stay, reports},
+};
 
 /// The keepers that are heard, whether or not they can write.
 fn survivors<'a>(
@@ -39,6 +44,13 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
     let lists = Vec::from_iter(furthest.flat_map(|(_, log)| &log.seats));
     let lost_quorum = lists.iter().find(|seats| seats.runs.keys().filter(is_lost).count() >= seats.need);
     let has_diverged = |(node, _): &(&NodeStatus, _)| node.alarms.iter().any(|kind| kind == "log_diverged");
+    let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
+    let unheard =
+        Vec::from_iter(members.filter(|keeper| survivors.iter().all(|(node, _)| node.name != *keeper)));
+    let unless = match unheard.is_empty() {
+        true => String::new(),
+        false => format!(", unless it is past retention_s and only {} holds it", unheard.join(" or ")),
+    };
     let cause = match lost_quorum {
         Some(seats) => {
             let lost = Vec::from_iter(seats.runs.keys().filter(is_lost).cloned()).join(", ");
@@ -52,7 +64,7 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
         }
         None => {
             return format!(
-                "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up."
+                "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up{unless}."
             );
         }
     };
@@ -100,7 +112,7 @@ impl Session<'_> {
                     );
                 }
             }
-            Ok(())
+            check_copies_stay(nodes, &in_force, next, stream)
         })
         .await?;
         Ok(risk(&self.nodes().await?, &in_force, stream))
