@@ -11,3 +11,5 @@ Found by a tester (a model) of the core, on real processes of 0.5.0.
 **Cost.** An event every five minutes.
 
 **Test.** `alarms_stay_on_show_for_as_long_as_a_receiver_is_cut_off`.
+
+**Open.** I looked only at the alarms that lanes raise directly. A tester (a model) of the fix found that `log_diverged`, `consumers_unsaved`, `cannot_listen` and `key_not_listed` are raised once too.

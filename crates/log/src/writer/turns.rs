@@ -24,8 +24,8 @@ pub trait Waiting {
 struct Flow<T> {
     requests: VecDeque<T>,
     weight: usize,
-    /// How many more of the pooled turns it has used than it has brought.
-    ahead: isize,
+    /// How many requests had been taken when it began, or last used a pooled turn. The earliest gets the next run.
+    since: usize,
 }
 
 /// Every publisher in `flows` is in just one of the two lists. An empty flow keeps its place in `old` until its turn,
@@ -71,7 +71,8 @@ impl<T: Waiting> Turns<T> {
 
     pub fn push(&mut self, publisher: &str, request: T) {
         if !self.flows.contains_key(publisher) {
-            self.flows.insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0, ahead: 0 });
+            self.flows
+                .insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0, since: self.taken });
             self.new.push_back(publisher.into());
         }
         let flow = self.flows.get_mut(publisher).expect("it was just added");
@@ -105,8 +106,10 @@ impl<T: Waiting> Turns<T> {
         let is_pooled = self.new.is_empty() && self.pool_turn().is_some();
         let list = if self.new.is_empty() { &mut self.old } else { &mut self.new };
         let flow = self.flows.get_mut(if is_pooled { &self.run.0 } else { list.front()? })?;
-        flow.ahead += isize::from(is_pooled);
         self.taken += 1;
+        if is_pooled {
+            flow.since = self.taken;
+        }
         let request = flow.requests.pop_front()?;
         (flow.weight, self.len) = (flow.weight - request.weight(), self.len - 1);
         if request.is_batch() {
@@ -118,11 +121,10 @@ impl<T: Waiting> Turns<T> {
 
     /// Gives the present turn to the run, if it is a small job's.
     fn pool_turn(&mut self) -> Option<()> {
-        let owner = self.old.front().filter(|publisher| self.is_small_job(publisher))?;
-        self.flows.get_mut(owner)?.ahead -= 1;
+        self.old.front().filter(|publisher| self.is_small_job(publisher))?;
         if self.run.1 == 0 || !self.is_small_job(&self.run.0) {
             let jobs = self.flows.iter().filter(|(publisher, _)| self.is_small_job(publisher));
-            let (publisher, flow) = jobs.min_by_key(|(_, flow)| flow.ahead)?;
+            let (publisher, flow) = jobs.min_by_key(|(_, flow)| flow.since)?;
             self.run = (publisher.clone(), self.longest_run.clamp(1, flow.requests.len()));
         }
         self.run.1 -= 1;
@@ -219,6 +221,19 @@ mod tests {
         assert_eq!(pop(turns, 11), "a b a a a a b b b b a");
         push(turns, "c c");
         assert_eq!(pop(turns, 6), "c a a c a b");
+    }
+
+    #[test]
+    fn a_long_job_owes_a_new_one_nothing_for_the_short_ones_that_have_gone() {
+        let turns = &mut Turns { longest_run: 100, ..Turns::default() };
+        for _ in 0..100 {
+            (0..300).for_each(|_| push(turns, "a"));
+            (0..12).for_each(|_| push(turns, "d"));
+            pop(turns, 250);
+        }
+        (0..500).for_each(|_| push(turns, "b"));
+        let share = pop(turns, 500).matches('a').count();
+        assert!((199..=301).contains(&share), "{share}");
     }
 
     #[test]

@@ -327,6 +327,22 @@ fn alarms_stay_on_show_for_as_long_as_a_receiver_is_cut_off() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: it is raised only once")]
+fn log_diverged_stays_on_show_for_as_long_as_the_log_is_lost() {
+    let mut rig = Rig::new(&one_relay());
+    rig.load(3000);
+    for keeper in rig.mesh.streams.values().next().unwrap().keepers.clone() {
+        rig.world.kill(keeper);
+        *rig.world.disk(keeper) = Default::default();
+        rig.world.start(keeper);
+    }
+    rig.wait(30_000);
+    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()));
+    rig.wait(620_000);
+    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()), "known bug: it is raised only once");
+}
+
+#[test]
 fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
     let mut rig = a_trunk();
     for blocked in [true, false] {
