@@ -15,3 +15,11 @@ A parent that has run for long, and writes to a socket before `publish` has star
 
 **No fix exists** for two cases, as every clock and input is the same in a run where the command is fresh. One is a pause after which no wall clock has been set right yet. The other is a step back of the wall clock by less than a pipe's age, before `publish` starts.
 Giving no age there would give none to any command. Both keep their expected failures.
+
+**What a tester (a model) then found.** A reader looked at its wall clock only as it took an event, and excused a tenth of the time since. So an idle one missed a pause, or held a later command back for an old step. It now looks with each tie too, and excuses 0.05%.
+Four ways make a fresh command stale, and are open:
+
+- It is sent within half a second after all wall clocks step.
+- Only two of the log's wall clocks step, and its receiver starts later.
+- Its publisher's wall clock stepped before that had reached a source.
+- It lies before the last line of an old named pipe when `publish` starts.

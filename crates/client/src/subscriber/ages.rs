@@ -54,6 +54,7 @@ impl Ages {
         now: Duration,
         trip: Duration,
     ) {
+        self.heed_pauses(now);
         let stream = self.streams.entry(stream).or_default();
         (stream.withheld, stream.held_until) = (withheld, None);
         for new in
@@ -69,12 +70,16 @@ impl Ages {
         }
     }
 
-    /// Whether an event may be handed over now. If so, a batch has its age as of now.
-    pub fn release(&mut self, event: &mut proto::Event, now: Duration, trip: Duration) -> bool {
+    fn heed_pauses(&mut self, now: Duration) {
         if self.pauses.take().is_some() {
             self.resumed_us = now.as_micros() as u64;
             self.streams.values_mut().for_each(|stream| stream.ties.clear());
         }
+    }
+
+    /// Whether an event may be handed over now. If so, a batch has its age as of now.
+    pub fn release(&mut self, event: &mut proto::Event, now: Duration, trip: Duration) -> bool {
+        self.heed_pauses(now);
         if !self.streams.contains_key(&event.stream) {
             self.streams.insert(event.stream.clone(), Stream::default());
         }
@@ -128,6 +133,23 @@ impl Ages {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_step_of_an_idle_readers_wall_clock_holds_no_later_command_back() {
+        let mut ages = Ages::default();
+        ages.pauses.wall -= Duration::from_secs(60);
+        for as_of_us in [0, 500_000] {
+            let ties = vec![proto::Tie { as_of_us, until_us: 2_000_000, ..Default::default() }];
+            ages.tie(
+                proto::StreamTies { ties, ..Default::default() },
+                Duration::from_micros(as_of_us),
+                Duration::ZERO,
+            );
+        }
+        let batch = proto::Batch { stamp: Some(Default::default()), ..Default::default() };
+        let mut event = proto::Event { kind: Some(Kind::Batch(batch)), ..Default::default() };
+        assert!(ages.release(&mut event, Duration::from_secs(1), Duration::ZERO));
+    }
 
     #[test]
     fn after_a_pause_of_the_readers_machine_a_command_waits_for_a_tie_from_since() {

@@ -89,3 +89,16 @@ fn a_metered_receiver_is_live_again_after_a_cut_while_the_writers_wall_clock_is_
         assert_eq!(world.clients[x].state(), state);
     }
 }
+
+/// A command that lay in the source's socket through a pause of every machine gives each the same inputs.
+#[test]
+#[should_panic(expected = "known bug: a command from after the step is stale")]
+fn a_command_is_fresh_just_after_all_wall_clocks_have_stepped() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(2));
+    MACHINES.iter().for_each(|node| world.step_wall(node, secs(1)));
+    world.load(50, 100, secs(2));
+    let is_fresh = world.clients[x].batches.iter().all(|got| !got.stale);
+    assert!(is_fresh, "known bug: a command from after the step is stale");
+}
