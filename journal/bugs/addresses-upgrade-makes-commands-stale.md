@@ -13,3 +13,5 @@ The old writer's list of stops ends with it. Trusting its clock blindly would ma
 **Tests.** `crates/rankcast/tests/cli/upgrade_orders.rs` upgrades the three roles in all six orders.
 
 **Left open.** A command gets no age if its writer of 0.4.0 is replaced by a standby, or if only nodes of 0.4.0 serve it from a halted log. In the first, the only clock that dated it has gone. In the second, no new code runs.
+
+**What the fix broke.** A tester (a model) showed two old commands that looked fresh. A receiver that was paused together with a writer of 0.4.0 ignored the stop that it listed, and now dates nothing before it. A receiver of 0.5.0 trusted the inherited epoch, which heads now hide from it.

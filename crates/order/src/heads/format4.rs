@@ -59,7 +59,7 @@ fn read_own_clock(head: &Head) -> Option<Bounds> {
 }
 
 /// Stamps that a source or a keeper of release 0.4.0 took are of several clocks, and give no bounds.
-fn read_stamps(head: &Head) -> Option<Bounds> {
+pub(super) fn read_stamps(head: &Head) -> Option<Bounds> {
     let [first, latest] = head.stamps[..] else { return None };
     let width = if first.within_us == u32::MAX { u64::MAX } else { first.within_us.into() };
     let watched = match head.stops.iter().find(|stop| stop.lost == Duration::MAX) {

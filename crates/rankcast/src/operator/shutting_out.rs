@@ -18,21 +18,23 @@ pub fn undiscarded<'a>(before: &'a Topology, next: &Topology) -> Vec<&'a str> {
 /// Fails if a source could still commit under the key that a sealed stream had before. One that lacks the version needs
 /// a quorum that lacks it too, since any other keeper tells it to wait.
 pub fn check_keys_have_changed(nodes: &[NodeStatus], next: &Mesh) -> Result<()> {
+    // In a fork, a number does not show which version a node has.
+    let has_forked = nodes.iter().any(|node| node.alarms.iter().any(|alarm| alarm == "topology_fork"));
     for (&id, stream) in
         next.streams.iter().filter(|&(&id, _)| next.is_sealed(id) && next.sealed_since(id) > 1)
     {
         let has_key = |node: &NodeStatus| {
             node.holds(next)
-                || node
-                    .version
-                    .is_some_and(|version| (next.sealed_since(id)..next.version).contains(&version))
+                || !has_forked
+                    && node
+                        .version
+                        .is_some_and(|version| (next.sealed_since(id)..next.version).contains(&version))
         };
         let lacking = |ids: &[NodeId]| {
             let names = ids.iter().map(|&id| next.node_name(id));
             Vec::from_iter(names.filter(|name| !nodes.iter().any(|node| node.name == *name && has_key(node))))
         };
-        let (sources, keepers) =
-            (lacking(&stream.sources), lacking(&Vec::from_iter(next.keepers_and_spares(id))));
+        let (sources, keepers) = (lacking(&stream.sources), lacking(&stream.keepers));
         ensure!(
             sources.is_empty() || 2 * keepers.len() < stream.keepers.len(),
             "sealed stream {} may still be sent under its earlier key, as {} and {} have not reported version {}. Publish \

@@ -101,11 +101,11 @@ impl Topology {
         let is_removed = |node| {
             let Node { name, key, .. } = &self.nodes[&node];
             // Where the rival has another node under this id, each side has added one.
-            let was_known = rival.nodes.get(&node).map_or(rival.has_given_out(node), |it| it.name == *name);
-            was_known && !names.contains(&name.to_lowercase()) && !theirs.contains(key)
+            let is_deleted = rival.has_given_out(node) && !rival.nodes.contains_key(&node);
+            is_deleted && !names.contains(&name.to_lowercase()) && !theirs.contains(key)
         };
-        !own.abandoned.contains(&rival.version)
-            && (readers.into_iter().any(|key| rival.is_revoked(key)) || self.receivers(id).any(is_removed))
+        readers.into_iter().any(|key| rival.is_revoked(key))
+            || (!own.abandoned.contains(&rival.version) && self.receivers(id).any(is_removed))
     }
 
     /// Those who hold a stream's payload keys, and those who hold its keys of fingerprints.
@@ -115,7 +115,7 @@ impl Topology {
         [&writers | &self.receivers(id).filter_map(|node| self.key(node)).collect(), writers]
     }
 
-    /// Has the next version change every stream's keys, as these versions were given up.
+    /// Has the next version change every stream's payload key, as these versions were given up.
     pub(crate) fn abandon_keys_of(&mut self, versions: RangeInclusive<u64>) {
         self.extensions.sealing.values_mut().for_each(|sealing| sealing.abandoned.extend(versions.clone()));
     }
@@ -188,7 +188,8 @@ pub(crate) fn sign(topology: &mut Topology, operator: &SecretKey) -> Result<(), 
             [(0, &mut sealing.payloads, readers), (1, &mut sealing.fingerprints, writers)]
         {
             let fresh = StreamKey::new(secret.clone().update(&[id.0, kind]).finalize().into());
-            let ring = next_ring(rings, &holders, (fresh, may_stay), operator).ok_or_else(|| {
+            // No receiver holds a key of fingerprints, and a new one keeps jobs from resuming.
+            let ring = next_ring(rings, &holders, (fresh, may_stay || kind == 1), operator).ok_or_else(|| {
                 let name = topology.stream_name(id);
                 format!("this key cannot open sealed stream {name}; sign with one that is an operator's on both sides")
             })?;

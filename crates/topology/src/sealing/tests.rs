@@ -85,6 +85,7 @@ fn a_receiver_that_only_an_abandoned_version_lists_lacks_the_next_versions_key()
     let abandoned = sample(&["x", "stranger"]).after(&first);
     let next = sample(&["x"]).draft.sign(Some(&first.skipping_to(2)), &Sample::key("operator")).unwrap();
     assert!(!keys(&abandoned, "stranger").has(keys(&next, "x").payloads[0].0));
+    assert_eq!(keys(&next, "s").fingerprints, keys(&first, "s").fingerprints);
     assert!(sample(&["x"]).after(&next).says_the_same_as(&next));
 }
 
@@ -105,5 +106,23 @@ fn a_source_stops_for_a_rival_that_shuts_a_reader_out_and_for_no_other() {
     // A removal that was signed by mistake and given up halts nothing.
     let mended =
         sample(&["x", "y"]).draft.sign(Some(&first.skipping_to(2)), &Sample::key("operator")).unwrap();
-    assert!(!mended.is_overruled(source, &rivals[0]));
+    assert!(!mended.is_overruled(source, &rivals[0]) && mended.is_overruled(source, &rivals[1]));
+    // A receiver that only this side has let in has not been removed on the other.
+    let mut shut = sample(&["x", "y"]);
+    shut.draft.nodes.last_mut().unwrap().takes = Some(vec!["t".into()]);
+    let shut = shut.stream("t", &["a"]);
+    let let_in = sample(&["x", "y"]).stream("t", &["a"]).after(&shut.mesh());
+    assert!(!let_in.is_overruled(source, &shut.after(&shut.mesh())));
+}
+
+#[test]
+#[should_panic(expected = "known bug: nothing shows which side changed `takes`")]
+fn a_source_stops_for_a_rival_in_which_a_reader_no_longer_takes_the_stream() {
+    let (first, mut shut) = (sample(&["x", "y"]).stream("t", &["a"]), sample(&["x", "y"]));
+    shut.draft.nodes.last_mut().unwrap().takes = Some(vec!["t".into()]);
+    let (own, rival) = (first.after(&first.mesh()), shut.stream("t", &["a"]).after(&first.mesh()));
+    assert!(
+        own.is_overruled(own.node_named("s").unwrap(), &rival),
+        "known bug: nothing shows which side changed `takes`"
+    );
 }
