@@ -329,3 +329,23 @@ A model that wrote none of these changes read every changed test and scenario.
 | `starved-ways-take-turns`, a file's confirmation, and two of returning subscribers | Expected failures must pass | The same limits and seeds |
 
 All other hunks follow a changed signature, move a helper, or add cases.
+
+# Tests that changed after a01b03c1 (0.5.0)
+
+Testers (models) read the changes that came with the fixes that they tried.
+
+| test | verdict |
+| --- | --- |
+| The log simulation's `check_converged` | Looser: it passes over what the writer itself calls lost. |
+| `one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing` | Looser: it no longer left the last holder dead, which hid a regression, and lost its bound on copying. |
+| `disks_that_others_fill_give_up_the_archive_and_publishing_goes_on` | Looser, with reason: one keeper must serve each due batch, and not every one. |
+| `a_span_yields_the_entry_that_replaced_another` | Looser: it no longer tries a damaged replacement. |
+| `a_merge_keeps_the_key_of_a_source_that_it_adds_anew` | Narrower: it runs at format 5 alone. |
+| `cli/upgrade.rs` | As strict, and run from 0.5.0 too. It raises the format to 6, and no longer to 5. |
+| `a_receiver_confirms_a_batch_only_once_it_has_the_key…` | As strict about keys. It no longer wants a receipt past a stalled subscriber, which was the bug. |
+| The tests of `handed.rs` | One case was lost, and is restored. |
+
+Nobody has read the first five again since their fixers answered. These have had no second reader: the helper `restart` in `put_back.rs`, `a_segment_that_ends_in_the_rest_of_an_earlier_one…`, `asking_for_batches_that_have_expired_is_no_loss…`, `a_proof_reaches_the_source…`, and five tests of the lab's rule on naming.
+
+f4c68b35 had turned quarantine off in `small-commands-through-faults`. With it on, 9 of 16 seeds fail, each only as 4 to 8 batches are corrected where 10 are expected, and all 16 name the liar.
+`small-commands-through-faults-and-quarantine` covers the default again, and expects a correction and a naming. It has had no second reader either.

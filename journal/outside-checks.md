@@ -2,6 +2,24 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Toward 0.6.0
+
+Every tester was a model, on real processes, and saw neither the fixers' notes nor their views. All shared one machine with a load of 60 to 300 on 32 cores, so timings are noisy. Each find repeated, and passed with its trigger left out.
+
+| part | build | minutes | finds | caused by a fix | runs under load and faults |
+| --- | --- | --- | --- | --- | --- |
+| the core, and the check of a record | 0.5.0 | 50 | 12 | | Three held, at 800 to 2,500 a second, with power cuts and errors above t. Of two with an earlier checker, one flagged an age 0.12 s too low, not traced, and an error of the checker. Both noted ages too high. |
+| clients and connectors | 0.5.0 | 46 | 10 | | Five held. One had no verdict, by its harness. In one, a load thread never ended, not traced. |
+| the operator's tools | 0.5.0 | 29, half of them lost | 2 | | Eight held. Six were void and one aborted, by the harness. One expired batches after the format was lowered. Backups and upgrades were left out. |
+| fixes to receipts and consumers | 30f673e5 | 17 | 10 | 7 | None of three was clean: one crashed on a new event, one timed out waits and had two ages too low, not traced, and one confirmed six stale batches of a 0.5.0 client. |
+| fixes to addresses, expiry and tables | 30f673e5 | 16 | 10 | 2 | Two held. |
+| fixes to connectors | 30f673e5 | 17 | 10 | 4, and part of a fifth | Two held, with 49,222 commands. So did 200,000 exported batches and 1,501 files. |
+| fixes to the log | dafeee09 | 26 | 11 | 2 | Four held. Two with the earlier checker failed, mostly as it wants stale batches confirmed. Six missing receipts were not traced. |
+| fixes to keys, upgrades and turns | dafeee09 | 26 | 9 | 6 | Six held, three of them through an upgrade. |
+| fixes to ages and catching up | 47b19824 | MESHROW |
+
+What mended these finds has not been tried by a tester. Nor have 02905f7c, 6ccae152, 1a7274d2, 3d8387ea and d95266fa.
+
 ## Toward 0.5.0
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.

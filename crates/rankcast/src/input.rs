@@ -196,6 +196,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug: they are as old as their writer")]
+    fn bytes_that_were_just_put_in_a_new_socket_are_fresh() {
+        thread::sleep(10 * LOOK);
+        let before = clock::now();
+        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        writer.write_all(b"x").unwrap();
+        let mut input = Input::new(OwnedFd::from(reader).into(), clock::now()).unwrap();
+        input.read_exact(&mut [0]).unwrap();
+        assert!(input.written(0) + 5 * LOOK > before, "known bug: they are as old as their writer");
+    }
+
+    #[test]
     fn bytes_that_lay_in_a_tcp_socket_have_aged() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
