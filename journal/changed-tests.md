@@ -349,3 +349,6 @@ Nobody has read the first five again since their fixers answered. These have had
 
 f4c68b35 had turned quarantine off in `small-commands-through-faults`. With it on, 9 of 16 seeds fail, each only as 4 to 8 batches are corrected where 10 are expected, and all 16 name the liar.
 `small-commands-through-faults-and-quarantine` covers the default again, and expects a correction and a naming. It has had no second reader either.
+
+`test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out` once had a command confirmed just after SIGSTOP, on a busy machine. I infer that the process had not yet stopped, so the test now waits for that.
+The failing seeds that five files in `scenarios/failing/` record have moved with the code. Neither change has had a second reader.

@@ -16,7 +16,7 @@ Every tester was a model, on real processes, and saw neither the fixers' notes n
 | fixes to connectors | 30f673e5 | 17 | 10 | 4, and part of a fifth | Two held, with 49,222 commands. So did 200,000 exported batches and 1,501 files. |
 | fixes to the log | dafeee09 | 26 | 11 | 2 | Four held. Two with the earlier checker failed, mostly as it wants stale batches confirmed. Six missing receipts were not traced. |
 | fixes to keys, upgrades and turns | dafeee09 | 26 | 9 | 6 | Six held, three of them through an upgrade. |
-| fixes to ages and catching up | 47b19824 | MESHROW |
+| fixes to ages and catching up | 47b19824 | 23, half of them lost | 8 | 6 | None was made. |
 
 What mended these finds has not been tried by a tester. Nor have 02905f7c, 6ccae152, 1a7274d2, 3d8387ea and d95266fa.
 

@@ -1,5 +1,6 @@
 """The gateways, between the master and the RTU of `c104`, which share no code with them."""
 
+import os
 import random
 import signal
 import socket
@@ -171,6 +172,7 @@ def test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out(plant
     assert master.set(2, station=18) == CONFIRMED | NEGATIVE, "no gateway runs there"
     for process in plant.gateways["rtu"], plant.grid.nodes["receiver-1"], plant.grid.nodes["source-1"]:
         process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
         assert master.set(3) == CONFIRMED | NEGATIVE
         process.send_signal(signal.SIGCONT)
         eventually("a confirmation", lambda: master.set(4) == CONFIRMED)
