@@ -351,4 +351,6 @@ f4c68b35 had turned quarantine off in `small-commands-through-faults`. With it o
 `small-commands-through-faults-and-quarantine` covers the default again, and expects a correction and a naming. It has had no second reader either.
 
 `test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out` once had a command confirmed just after SIGSTOP, on a busy machine. I infer that the process had not yet stopped, so the test now waits for that.
-The failing seeds that five files in `scenarios/failing/` record have moved with the code. Neither change has had a second reader.
+The failing seeds that six files in `scenarios/failing/` record have moved with the code. Neither change has had a second reader.
+`repair-stays-slow-after-heavy-loss` held on all of its 512 seeds, so it is now a sweep of 64. Nobody set out to fix it, so its bug may only have become rarer.
+`a_starved_receiver_finds_that_it_is_behind…` has become [an expected failure](bugs/mesh-starved-receiver-notices-late.md).
