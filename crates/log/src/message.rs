@@ -214,8 +214,8 @@ pub struct News {
     pub doubts: Vec<u64>,
     /// In a report: its writer has failed, and it hears the source that this goes to.
     pub invites: bool,
-    /// Its topology's [`sealed_since`](rankcast_topology::Topology::sealed_since).
-    pub sealed_since: u64,
+    /// The last version of its topology that changed the stream's keys or groups. No source may write under an earlier one.
+    pub least_version: u64,
 }
 
 /// What follows a report's news, where release 0.5.0 does not look.

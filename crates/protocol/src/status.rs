@@ -140,6 +140,9 @@ pub struct Log {
     /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copying: bool,
+    /// The writer's topology version, once it has committed all that was numbered under earlier ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_version: Option<u64>,
 }
 
 /// A list of the keepers that vote.
@@ -153,7 +156,7 @@ pub struct Seats {
 
 impl Log {
     pub(crate) fn new(
-        LogStatus { era, charter, runs, read_only, disk, is_copying }: &LogStatus,
+        LogStatus { era, charter, runs, read_only, disk, is_copying, committed_version }: &LogStatus,
         mesh: &Mesh,
     ) -> Self {
         let seats = charter.iter().flat_map(Charter::lists).map(|seats| Seats {
@@ -167,6 +170,7 @@ impl Log {
             read_only: read_only.iter().map(|&node| mesh.node_name(node)).collect(),
             disk: *disk,
             copying: *is_copying,
+            committed_version: *committed_version,
             runs: runs.iter().map(|(&node, &run)| (mesh.node_name(node), run)).collect(),
         }
     }

@@ -56,6 +56,9 @@ pub struct Extensions {
     pub histories: BTreeMap<NodeId, u32>,
     /// Each group's receivers in order, by its name in lower case.
     pub groups: BTreeMap<String, Vec<NodeId>>,
+    /// For each stream, the last version in which one of its receivers joined or left a group.
+    #[serde(skip_serializing_if = "is_default")]
+    pub regrouped: BTreeMap<StreamId, u64>,
     /// The streams that have spare keepers, each with those.
     pub spares: BTreeMap<StreamId, Vec<NodeId>>,
     /// The latest sources that were removed or given new keys, oldest first.

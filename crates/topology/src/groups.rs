@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{NodeId, Role, StreamId, Topology, draft, validate};
+use crate::{Format, NodeId, Role, StreamId, Topology, draft, validate};
 
 /// Stands for every receiver that takes a stream.
 const ALL: &str = "all";
@@ -28,6 +28,21 @@ pub(crate) fn compile(
         key => Ok(key),
     };
     node.groups.iter().map(group).collect()
+}
+
+/// Fills in when each stream's groups last changed. A new group, or a receiver that comes or goes, misdirects nothing.
+pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
+    let since = |&stream| {
+        let members = |version: &Topology, group| {
+            let takes = |id: &NodeId| topology.carries(*id, stream) && previous.carries(*id, stream);
+            Vec::from_iter(version.extensions.groups.get(group).into_iter().flatten().copied().filter(takes))
+        };
+        let mut groups = previous.extensions.groups.keys();
+        let has_changed = groups.any(|group| members(previous, group) != members(topology, group));
+        Some((stream, if has_changed { topology.version } else { previous.grouped_since(stream) }))
+            .filter(|&(_, version)| version > 0 && topology.format >= Format::Five)
+    };
+    topology.extensions.regrouped = topology.streams.keys().filter_map(since).collect();
 }
 
 /// What each name stands for in one stream.
@@ -90,6 +105,11 @@ impl Topology {
     pub fn receiver_key(&self, stream: StreamId, node: NodeId) -> Option<crate::PublicKey> {
         let receiver = self.nodes.get(&node).filter(|it| it.role == Role::Receiver)?;
         self.carries(node, stream).then_some(receiver.key)
+    }
+
+    /// The version that a source needs, to address a stream's groups as this one does. It is 0 if they never changed.
+    pub fn grouped_since(&self, stream: StreamId) -> u64 {
+        self.extensions.regrouped.get(&stream).copied().unwrap_or(0)
     }
 
     /// The groups that a node is in.

@@ -222,6 +222,9 @@ pub struct LogStatus {
     /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_copying: bool,
+    /// The writer's topology version, once it has committed all that was numbered under earlier ones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub committed_version: Option<u64>,
 }
 
 /// How much of the log a keeper's disk can be relied on to hold.

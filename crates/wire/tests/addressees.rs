@@ -194,3 +194,40 @@ fn a_receiver_that_a_merge_leaves_for_the_next_version_passes_over_none_of_its_c
         assert!(sign(&grown, Some(&next)).says_the_same_as(&next));
     }
 }
+
+#[test]
+fn a_batch_of_format_5_is_never_misjudged_by_a_receiver_that_has_not_heard_of_the_fork() {
+    let [told, untold] = judge(Format::Five, 4, false, 60);
+    assert!(10 * untold < told, "{untold} of {told}");
+}
+
+/// Two sides of a fork, of which one has added so many receivers to the group, and the other one outside it.
+fn unequal_sides(format: Format, added: usize) -> (Mesh, Mesh, NodeId) {
+    let (sample, base) = first(format, 0);
+    let (mut west, mut east) = (sample.clone(), sample);
+    (0..added).map(|nth| format!("w{nth}")).for_each(|name| add(&mut west, &name, &name));
+    add(&mut east, "other", "other");
+    east.draft.nodes.last_mut().unwrap().groups.clear();
+    let east = sign(&east, Some(&base));
+    (sign(&west, Some(&base)), east.clone(), east.node_named("other").unwrap())
+}
+
+#[test]
+#[should_panic(expected = "known bug: release 0.5.0 signs only ids")]
+fn a_batch_of_release_0_5_0_from_an_unknown_fork_reaches_nobody_who_has_its_id() {
+    let (west, east, other) = unequal_sides(Format::Five, 1);
+    let to = Addressees::only(west.receivers(STREAM)).unwrap();
+    assert_eq!(to.include(other, &east.with_rival_keys(&[west])), None);
+    assert!(to.include(other, &east) != Some(true), "known bug: release 0.5.0 signs only ids");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a batch lists only 32 badges")]
+fn a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_who_has_one_of_its_ids() {
+    let takes_it = |added| {
+        let (west, east, other) = unequal_sides(Format::Six, added);
+        address(&west, "east").0.include(other, &east) == Some(true)
+    };
+    assert!(!takes_it(33));
+    assert!(!takes_it(34), "known bug: a batch lists only 32 badges");
+}

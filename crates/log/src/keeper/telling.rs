@@ -54,7 +54,7 @@ impl Replica {
             doubt: self.tenure.doubt.as_ref().map(|doubt| doubt.id),
             doubts: self.peers.values().filter_map(|peer| peer.doubt).collect(),
             invites: false,
-            sealed_since: group.mesh.sealed_since(group.id),
+            least_version: group.mesh.sealed_since(group.id).max(group.mesh.grouped_since(group.id)),
         }
     }
 

@@ -12,8 +12,8 @@ pub struct Belonging {
     dismissed_by: u64,
     /// The last version under which one beyond a fork has overruled it.
     overruled_under: u64,
-    /// The latest version in which a keeper knows the stream to have been sealed, or its keys changed.
-    sealed_since: u64,
+    /// The latest version in which a keeper knows the stream to have been sealed, or its keys or groups changed.
+    least_version: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
     /// Since when it has had none itself.
@@ -21,8 +21,8 @@ pub struct Belonging {
 }
 
 impl Belonging {
-    pub fn note_sealing(&mut self, version: u64) {
-        self.sealed_since = self.sealed_since.max(version);
+    pub fn note_least_version(&mut self, version: u64) {
+        self.least_version = self.least_version.max(version);
     }
 
     pub fn note_own_relay(&mut self, is_linked: bool, now: Time) {
@@ -72,12 +72,21 @@ impl Writer {
         })
     }
 
-    /// Why it takes no batch, if those who have been shut out since its version could read that.
-    pub(super) fn stale_sealing(&self) -> Option<String> {
-        let version = self.belonging.sealed_since;
+    /// Why it takes no batch, if that would reach those who have been shut out or have left a group since its version.
+    pub(super) fn stale_topology(&self) -> Option<String> {
+        let version = self.belonging.least_version;
         (version > self.group.mesh.version).then(|| {
-            format!("this source waits for topology version {version}, which has the sealed stream's key")
+            format!(
+                "this source waits for topology version {version}, which has the stream's keys and groups"
+            )
         })
+    }
+
+    /// Its topology's version, once it has committed all that was numbered under earlier ones.
+    pub(super) fn committed_version(&self) -> Option<u64> {
+        let lead = self.lead()?;
+        let (next, at) = lead.version_began;
+        (lead.pipeline.next? >= next && lead.pipeline.confirmed? >= at).then_some(self.group.mesh.version)
     }
 
     /// Why it takes no batch, if no relay has been in reach for as long as the log keeps one. No dismissal may reach it either.

@@ -431,6 +431,7 @@ impl Writer {
             boarding: None,
             may_be_put_back,
             slowest_sync: Duration::ZERO,
+            version_began: (next, Time(0)),
         }));
         self.reseat(out);
         // A keeper is counted for the opening only once it has echoed a mark.

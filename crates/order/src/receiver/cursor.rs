@@ -12,8 +12,8 @@ use rankcast_wire::{
 };
 
 use super::{
-    cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace,
-    timely::Lateness,
+    cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, others::Others,
+    shares::Pace, timely::Lateness,
 };
 use crate::{
     fetch::{ASK_LIFE, Fetcher, Owner},
@@ -152,7 +152,7 @@ impl Cursor {
     /// Delivers what it can of what is for `me`, and returns the gaps that it met.
     pub fn advance(
         &mut self,
-        (me, topology, opener): (NodeId, &Topology, &mut Opener),
+        (me, topology, opener, others): (NodeId, &Topology, &mut Opener, &Others),
         store: &Store,
         fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
@@ -221,10 +221,17 @@ impl Cursor {
                 // What is on its way is worth waiting for, even though it has expired.
                 let from = floor.clamp(self.position, end);
                 let awaited = fetcher.first_wanted(from..end).filter(|_| cause == GapCause::Expired);
-                let seqs =
+                let mut seqs =
                     self.position..store.first_from(from).into_iter().chain(awaited).fold(end, Seq::min);
                 if seqs.is_empty() {
                     break;
+                } else if cause == GapCause::Expired {
+                    if let Some(next) = others.end_of_run(seqs.start).map(|next| next.min(seqs.end)) {
+                        self.passed = Some(seqs.start);
+                        self.move_to(next, others.history_at(next), out.now);
+                        continue;
+                    }
+                    seqs.end = others.next_run(seqs.start).unwrap_or(end).min(seqs.end);
                 }
                 let history = match cause {
                     // The restarted log goes on from this very position, so its next batch must follow the last one taken.
@@ -411,7 +418,12 @@ mod tests {
         out.now = Time(now_ms * 1000);
         clock.heard(Time(signed_ms * 1000));
         cursor.advance(
-            (NodeId(0), &rankcast_topology::Sample::new().stream("s", &["r"]).mesh(), &mut Opener::default()),
+            (
+                NodeId(0),
+                &rankcast_topology::Sample::new().stream("s", &["r"]).mesh(),
+                &mut Opener::default(),
+                &Others::default(),
+            ),
             &Store::default(),
             &Fetcher::new(),
             &Horizon::new(),

@@ -21,6 +21,7 @@ use super::{
     horizon::Horizon,
     losses::{Losses, Owed},
     opener::Opener,
+    others::Others,
     seen::Seen,
     shares, timely,
 };
@@ -85,6 +86,7 @@ pub(super) struct Subscriptions {
     cursors: Vec<Cursor>,
     store: Store,
     pub opener: Opener,
+    pub others: Others,
     seen: Seen,
     losses: Losses,
     cancelled: Cancelled,
@@ -326,7 +328,7 @@ impl Subscriptions {
                 timely::raise_floor(cursor, horizon.first(true), fetcher, routes, out);
             }
             for (seqs, cause) in cursor.advance(
-                (routes.node, &routes.mesh, &mut self.opener),
+                (routes.node, &routes.mesh, &mut self.opener, &self.others),
                 &self.store,
                 fetcher,
                 horizon,

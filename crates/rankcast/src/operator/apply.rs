@@ -156,16 +156,32 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Says which nodes have a version, once all do or after `wait`.
+    /// Says which nodes have a version, once all do or after `wait`. Its keys and groups must be in effect by then.
     pub async fn watch_spread(&mut self, next: &Mesh, wait: Duration) -> Result<()> {
-        let (via, version) = (self.node.describe().await?, next.version);
-        println!("Version {version} is in force at {}, and spreads from there.", via.node);
+        let (via, deadline) = (self.node.describe().await?, Instant::now() + wait);
+        println!("Version {} is in force at {}, and spreads from there.", next.version, via.node);
         if via.role != "monitor" {
             ensure!(!self.args.all, "only a monitor knows which other nodes have it; name one with --via");
+        } else {
+            self.list_spread(next, deadline).await?;
+        }
+        let before = self.began_with.clone();
+        // Whoever does not wait has not asked how far the version has come.
+        if via.role != "monitor" || wait.is_zero() {
+            for stream in shutting_out::changed(&before, next) {
+                println!(
+                    "Stream {} may still use its earlier keys and groups. To wait until it cannot, apply again through a monitor.",
+                    next.stream_name(stream)
+                );
+            }
             return Ok(());
         }
+        let deadline = deadline.max(Instant::now() + RECENT);
+        self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await
+    }
 
-        let deadline = Instant::now() + wait;
+    async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {
+        let version = next.version;
         let [mut behind, mut unstarted] = self.nodes_without(next).await?;
         while !behind.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
@@ -186,12 +202,7 @@ impl<'a> Session<'a> {
         );
         behind.iter().for_each(|node| println!("  {node}"));
         ensure!(!self.args.all, "not yet at {}; apply again to look again", behind.join(", "));
-        // Whoever does not wait has not asked how far the version has come.
-        if wait.is_zero() {
-            Ok(())
-        } else {
-            self.check_nodes(|nodes| shutting_out::check_keys_have_changed(nodes, next)).await
-        }
+        Ok(())
     }
 
     /// A version reaches a node only by a link that the node knows already.
@@ -238,7 +249,14 @@ impl<'a> Session<'a> {
 
     /// Fails only if `check` still does once every node that runs has had time to speak.
     pub(super) async fn check_nodes(&mut self, check: impl Fn(&[NodeStatus]) -> Result<()>) -> Result<()> {
-        let deadline = Instant::now() + RECENT;
+        self.check_nodes_until(Instant::now() + RECENT, check).await
+    }
+
+    async fn check_nodes_until(
+        &mut self,
+        deadline: Instant,
+        check: impl Fn(&[NodeStatus]) -> Result<()>,
+    ) -> Result<()> {
         loop {
             match check(&self.nodes().await?) {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

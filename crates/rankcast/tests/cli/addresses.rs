@@ -7,7 +7,7 @@ use rankcast_client::{
 use tokio_stream::StreamExt;
 
 use crate::{
-    grid::Grid,
+    grid::{Grid, eventually},
     outcomes::{channel, open},
     receipts::{failure, with_a_group},
 };
@@ -140,4 +140,23 @@ fn a_job_is_not_resumed_for_other_addressees() {
     assert!(!other.status.success() && other.err.contains("other addressees"), "{}", other.err);
     grid.pipe(&format!("{job} receiver-1"), b"a\nb");
     grid.delivers("receiver-1", "a b");
+}
+
+#[test]
+fn no_batch_is_committed_to_a_groups_former_member_once_apply_has_succeeded() {
+    let mut grid = with_a_group();
+    grid.pipe("publish source-1 --timeout 50s --to east", b"a");
+    // A dead writer may have left a signed batch with the keepers, which the next would commit.
+    grid.kill("source-1");
+    let text = grid.read("topology.toml");
+    let group = text.lines().find(|line| line.starts_with("groups")).unwrap();
+    grid.edit("topology.toml", group, "");
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", &format!("name = \"receiver-2\"\n{group}\n"));
+    for _ in 0..2 {
+        grid.fails("topology apply --yes --wait 1s", "the groups of stream north have not changed yet");
+    }
+    grid.ok("takeover standby-1");
+    eventually("the change", || grid.run("topology apply --yes --wait 1s", b"").status.success());
+    grid.pipe("publish standby-1 --timeout 50s --to east", b"b");
+    grid.delivers("receiver-2", "b");
 }

@@ -1,8 +1,8 @@
 //! Addressed commands, while the topology forks and changes.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use rankcast_protocol::machine;
+use rankcast_protocol::{machine, status::Status};
 use rankcast_sim::{Happening, World};
 use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
@@ -83,6 +83,16 @@ impl Grid {
             Request::Apply { ticket: 0, topology: encode(mesh.signed()) },
         );
         self.mesh = mesh;
+    }
+
+    /// The version that a source reports to be in effect, which `topology apply` waits for.
+    fn committed_version(&mut self, source: &str) -> Option<u64> {
+        self.world.request(self.id(source), Lane::Mesh, Request::Status { ticket: 0 });
+        let json = self
+            .wait(1)
+            .into_iter()
+            .find_map(|it| if let Answer::Status(json) = it { Some(json) } else { None });
+        serde_json::from_str::<Status>(&json.unwrap()).unwrap().nodes[0].log.as_ref()?.committed_version
     }
 
     /// What a receiver's subscriber gets for each number.
@@ -187,16 +197,31 @@ fn a_merge_from_either_side_keeps_the_ids_by_which_a_log_knows_its_members() {
 }
 
 #[test]
-#[should_panic(expected = "known limit: nothing says whom an expired batch was for")]
-fn a_batch_for_another_that_expires_unread_is_no_gap() {
+fn batches_for_others_that_expire_unread_are_no_gap() {
+    let mut grid = with_expired_batches(|_| {});
+    assert_eq!(grid.read(grid.id("x")), ["Passed", "Passed", "Expired", "Passed", "Expired"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: nothing says whom an expired batch was for")]
+fn batches_for_others_that_expire_while_a_receiver_is_off_are_no_gap() {
+    let mut grid = with_expired_batches(|grid| grid.world.kill(grid.id("x")));
+    grid.world.start(grid.id("x"));
+    let got = grid.read(grid.id("x"));
+    assert!(got.len() == 5 && got[2] == "Expired" && got[4] == "Expired");
+    assert!(got[0] == "Passed", "known bug: nothing says whom an expired batch was for");
+}
+
+fn with_expired_batches(prepare: fn(&mut Grid)) -> Grid {
     let mut sample = sample(Format::Six);
     sample.draft.streams[0].keep_s = Some(0);
     let mut grid = Grid::new(sample.mesh());
-    assert!(grid.is_committed("s", 1, &["y"], None));
+    prepare(&mut grid);
+    for (request, to) in (1..).zip(["y", "y", "x", "y", "all"]) {
+        assert!(grid.is_committed("s", request, &[to], None));
+    }
     grid.wait(120);
-    let got = grid.read(grid.id("x"));
-    assert_eq!(got.len(), 1);
-    assert!(got == ["Passed"], "known limit: nothing says whom an expired batch was for");
+    grid
 }
 
 #[test]
@@ -221,16 +246,38 @@ fn a_removed_source_stops_though_it_has_never_heard_of_the_operator_who_removed_
 }
 
 #[test]
-#[should_panic(expected = "known limit: it was signed before the group changed")]
-fn a_batch_that_is_numbered_just_as_the_log_halts_goes_to_its_group_as_at_the_commit() {
+fn a_change_of_groups_takes_effect_only_after_what_was_numbered_as_the_log_halted() {
     let mut grid = Grid::new(with_east(sample(Format::Six), "x").mesh());
     let frozen = ["s-k1", "s-k2"].map(|name| grid.id(name));
     frozen.into_iter().for_each(|keeper| grid.world.pause(keeper));
     grid.offer("s", 1, &["east"], None);
     grid.apply(with_east(sample(Format::Six), "y").after(&grid.mesh));
-    grid.wait(10);
+    for _ in 0..10 {
+        assert!(grid.committed_version("s").max(grid.committed_version("t")) < Some(2));
+    }
     frozen.into_iter().for_each(|keeper| grid.world.resume(keeper));
-    let got = grid.read(grid.id("y"));
-    assert_eq!(got.len(), 1);
-    assert!(got == ["Batch"], "known limit: it was signed before the group changed");
+    grid.wait(5);
+    let writer = ["s", "t"].into_iter().find(|source| grid.committed_version(source) == Some(2)).unwrap();
+    assert!(grid.is_committed(writer, 2, &["east"], None));
+    assert_eq!(
+        [grid.read(grid.id("x")), grid.read(grid.id("y"))],
+        [["Batch", "Passed"], ["Passed", "Batch"]]
+    );
+}
+
+#[test]
+fn a_source_that_missed_a_change_of_groups_commits_nothing_until_it_has_that_version() {
+    let (mut rig, is_deaf) = crate::sealed::out_of_date(&with_east(sample(Format::Six), "x"), &["s", "t"]);
+    is_deaf.store(true, Relaxed);
+    rig.apply("r", &with_east(sample(Format::Six), "y").after(&rig.mesh));
+    let mut grid = Grid { world: rig.world, mesh: rig.mesh };
+    grid.wait(1);
+    grid.offer("s", 1, &["east"], None);
+    assert!(
+        grid.wait(5).iter().any(|it| matches!(it, Answer::Outcome(Outcome::NotSent { retry: true, .. })))
+    );
+    is_deaf.store(false, Relaxed);
+    grid.wait(15);
+    grid.offer("s", 1, &["east"], None);
+    assert!(grid.wait(1).iter().any(|it| matches!(it, Answer::Outcome(Outcome::Committed(_)))));
 }

@@ -29,7 +29,7 @@ fn line(sealed: bool, receivers: &[&str]) -> Sample {
 }
 
 /// A rig in which these nodes hear of no new version while the flag is set.
-fn out_of_date(sample: &Sample, names: &'static [&str]) -> (Rig, Arc<AtomicBool>) {
+pub fn out_of_date(sample: &Sample, names: &'static [&str]) -> (Rig, Arc<AtomicBool>) {
     let flag = Arc::new(AtomicBool::new(false));
     let is_deaf = flag.clone();
     let rig = rig_with(sample, names, move |honest, _, _| {

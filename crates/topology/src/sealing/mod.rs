@@ -6,13 +6,16 @@ mod keyring;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 pub use cipher::{KeyId, MessageKey, StreamKey, Tag};
 use keyring::Keyring;
 use serde::{Deserialize, Serialize};
 
-use crate::{Node, PublicKey, SecretKey, StreamId, Topology, encode};
+use crate::{Node, NodeId, PublicKey, SecretKey, StreamId, Topology, encode};
 
 /// The most receivers of sealed streams, counting each once for each stream. Their copies take 2.6 MB, which is a third
 /// of the largest message.
@@ -33,6 +36,9 @@ pub struct Sealing {
     /// The versions that were signed and then given up. Nothing shows whom they gave the keys to.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     abandoned: BTreeSet<u64>,
+    /// The nodes that have stopped taking or sending the stream, each with the last version in which it did.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    left: BTreeMap<NodeId, u64>,
 }
 
 /// The keys that one node has for a stream, the latest first. It has none for a stream that was never sealed.
@@ -96,16 +102,26 @@ impl Topology {
         let Some(own) = self.extensions.sealing.get(&id).filter(|own| own.on) else {
             return rival.version >= self.version && rival.sealed_since(id) > self.sealed_since(id);
         };
-        let names = BTreeSet::from_iter(rival.receivers(id).map(|node| rival.node_name(node).to_lowercase()));
+        let names = BTreeSet::from_iter(rival.readers(id).map(|node| rival.node_name(node).to_lowercase()));
         let ([readers, _], [theirs, _]) = (self.key_holders(id), rival.key_holders(id));
         let is_removed = |node| {
             let Node { name, key, .. } = &self.nodes[&node];
             // Where the rival has another node under this id, each side has added one.
             let is_deleted = rival.has_given_out(node) && !rival.nodes.contains_key(&node);
-            is_deleted && !names.contains(&name.to_lowercase()) && !theirs.contains(key)
+            // Where this side knows that it has left, this side has let it in again.
+            let has_left = rival.extensions.sealing[&id]
+                .left
+                .get(&node)
+                .is_some_and(|at| own.left.get(&node) < Some(at));
+            (is_deleted || has_left) && !names.contains(&name.to_lowercase()) && !theirs.contains(key)
         };
         readers.into_iter().any(|key| rival.is_revoked(key))
-            || (!own.abandoned.contains(&rival.version) && self.receivers(id).any(is_removed))
+            || (!own.abandoned.contains(&rival.version) && self.readers(id).any(is_removed))
+    }
+
+    /// The nodes that hold a stream's payload keys.
+    fn readers(&self, id: StreamId) -> impl Iterator<Item = NodeId> {
+        self.streams.get(&id).into_iter().flat_map(|it| it.sources.iter().copied()).chain(self.receivers(id))
     }
 
     /// Those who hold a stream's payload keys, and those who hold its keys of fingerprints.
@@ -126,6 +142,9 @@ impl Topology {
             let own = self.extensions.sealing.entry(id).or_default();
             own.since = own.since.max(theirs.since);
             own.abandoned.extend(&theirs.abandoned);
+            for (&node, &version) in &theirs.left {
+                own.left.entry(node).and_modify(|own| *own = version.max(*own)).or_insert(version);
+            }
             own.payloads.extend_from_slice(&theirs.payloads);
             own.fingerprints.extend_from_slice(&theirs.fingerprints);
         }
@@ -162,12 +181,18 @@ impl Topology {
 pub(crate) fn inherit(topology: &mut Topology, previous: Option<&Topology>, sealed: &BTreeSet<StreamId>) {
     previous.inspect(|previous| topology.add_keyrings_of(previous));
     sealed.iter().for_each(|&id| _ = topology.extensions.sealing.entry(id).or_default());
-    for (id, sealing) in &mut topology.extensions.sealing {
-        sealing.on = sealed.contains(id);
-        if sealing.on && !previous.is_some_and(|previous| previous.is_sealed(*id)) {
+    let mut sealings = std::mem::take(&mut topology.extensions.sealing);
+    for (&id, sealing) in &mut sealings {
+        sealing.on = sealed.contains(&id);
+        if sealing.on && !previous.is_some_and(|previous| previous.is_sealed(id)) {
             sealing.since = topology.version;
         }
+        let leavers =
+            previous.iter().flat_map(|it| it.readers(id)).filter(|&node| !topology.carries(node, id));
+        sealing.left.extend(leavers.map(|node| (node, topology.version)));
+        sealing.left.retain(|node, _| topology.nodes.contains_key(node));
     }
+    topology.extensions.sealing = sealings;
 }
 
 /// Wraps each stream's keys for this version's holders.

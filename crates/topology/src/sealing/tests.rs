@@ -116,13 +116,22 @@ fn a_source_stops_for_a_rival_that_shuts_a_reader_out_and_for_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: nothing shows which side changed `takes`")]
 fn a_source_stops_for_a_rival_in_which_a_reader_no_longer_takes_the_stream() {
-    let (first, mut shut) = (sample(&["x", "y"]).stream("t", &["a"]), sample(&["x", "y"]));
+    let (open, mut shut) = (sample(&["x", "y"]).stream("t", &["a"]), sample(&["x", "y"]));
     shut.draft.nodes.last_mut().unwrap().takes = Some(vec!["t".into()]);
-    let (own, rival) = (first.after(&first.mesh()), shut.stream("t", &["a"]).after(&first.mesh()));
-    assert!(
-        own.is_overruled(own.node_named("s").unwrap(), &rival),
-        "known bug: nothing shows which side changed `takes`"
-    );
+    let (shut, first) = (shut.stream("t", &["a"]), open.mesh());
+    let (source, second) = (first.node_named("s").unwrap(), shut.after(&first));
+    assert!(open.after(&first).is_overruled(source, &shut.after(&second)));
+    assert!(shut.after(&second).says_the_same_as(&second));
+    // This side has let it in again, and the other either knows nothing of that or has shut it out once more.
+    let third = open.after(&second);
+    assert!(!third.is_overruled(source, &shut.after(&second)));
+    assert!(open.after(&third).is_overruled(source, &shut.after(&third)));
+}
+
+#[test]
+fn a_source_stops_for_a_rival_that_has_removed_its_standby() {
+    let both = sample(&["x"]).standby("t", &["a"]);
+    let (own, rival) = (both.after(&both.mesh()), sample(&["x"]).after(&both.mesh()));
+    assert!(own.is_overruled(own.node_named("s").unwrap(), &rival));
 }

@@ -20,6 +20,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 const MAX_ID_BYTES: usize = 2048;
 /// So many addressees have their badges listed. That takes a third of what a keeper allows for beside a batch.
 const MAX_BADGES: usize = 32;
+/// So much of a name's hash tells it from those that a fork may have given its id.
+const TAG_BYTES: usize = 4;
 /// The most that one batch's addressees may take.
 pub const MAX_ADDRESS_BYTES: usize = MAX_ID_BYTES + (MAX_BADGES + 3) * size_of::<Badge>();
 
@@ -46,6 +48,8 @@ struct Meaning<'a> {
     badges: &'a [u8],
     /// The sum of the others' badges. Format 5 lists no badge, and has the sum of the hashes of all their names.
     others: u64,
+    /// At format 5, in place of the badges: the start of each of those hashes.
+    tags: &'a [u8],
 }
 
 impl Addressees {
@@ -59,10 +63,13 @@ impl Addressees {
         let (others, listed) =
             ids.split_at(ids.len().saturating_sub(if has_badges { MAX_BADGES } else { 0 }));
         let badges = listed.iter().map(|&id| Some(topology.badge(id)?.0)).collect::<Option<Vec<_>>>()?;
+        let tagged = ids.iter().rev().take(if has_badges { 0 } else { MAX_BADGES });
+        let tags = tagged.map(|&id| name_hash::<TAG_BYTES>(id, topology)).collect::<Option<Vec<_>>>()?;
         let meaning = Meaning {
             names: names_digest(names),
             badges: badges.as_flattened(),
             others: sum(others, has_badges, topology)?,
+            tags: tags.as_flattened(),
         };
         let bytes = [bare.bytes(), &crate::encode(&meaning)].concat();
         if topology.format < Format::Six && bytes.len() > MAX_ID_BYTES {
@@ -121,6 +128,7 @@ impl Addressees {
                 let own = topology.badge(receiver);
                 return Some(others.iter().any(|&id| topology.badge_once_of(id) == own));
             }
+            _ if meaning.tags_otherwise(receiver, &ids, topology) => false,
             // The source gives some of these ids to other receivers, and nothing here shows which.
             Some(false) if doubts.peek().is_none() => false,
             _ => doubts.all(|(doubter, _)| doubter != receiver),
@@ -133,7 +141,10 @@ impl Addressees {
         let (ids, meaning) = (self.ids(), self.parts()?.1);
         let badges = meaning.badges.as_chunks().0;
         let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
-        let is_undoubted = || topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err());
+        let is_undoubted = || {
+            topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err())
+                && !topology.nodes.keys().any(|&id| meaning.tags_otherwise(id, &ids, topology))
+        };
         let is_sure = meaning.agrees(others, topology).unwrap_or_else(is_undoubted);
         let bearers = std::cell::LazyCell::new(|| {
             BTreeMap::from_iter(topology.nodes.keys().filter_map(|&id| Some((topology.badge(id)?, id))))
@@ -202,6 +213,12 @@ impl Form<'_> {
 }
 
 impl Meaning<'_> {
+    /// Whether its tags give a node's id another name, or its name another of the `ids`.
+    fn tags_otherwise(&self, node: NodeId, ids: &[NodeId], topology: &Topology) -> bool {
+        let own = std::cell::LazyCell::new(|| name_hash::<TAG_BYTES>(node, topology));
+        ids.iter().rev().zip(self.tags.as_chunks().0).any(|(&id, &tag)| (id == node) != (Some(tag) == *own))
+    }
+
     /// Whether the ids whose badges are not listed stand for the same receivers in a topology, if anything shows that.
     fn agrees(&self, others: &[NodeId], topology: &Topology) -> Option<bool> {
         let has_badges = !self.badges.is_empty();
@@ -214,12 +231,13 @@ impl Meaning<'_> {
 fn sum(ids: &[NodeId], of_badges: bool, topology: &Topology) -> Option<u64> {
     let term = |id| match of_badges {
         true => topology.badge_once_of(id).map(|badge| badge.0),
-        false => blake3::hash(topology.nodes.get(&id)?.name.to_lowercase().as_bytes())
-            .as_bytes()
-            .first_chunk()
-            .copied(),
+        false => name_hash(id, topology),
     };
     ids.iter().try_fold(0, |sum: u64, &id| Some(sum.wrapping_add(u64::from_le_bytes(term(id)?))))
+}
+
+fn name_hash<const BYTES: usize>(id: NodeId, topology: &Topology) -> Option<[u8; BYTES]> {
+    blake3::hash(topology.nodes.get(&id)?.name.to_lowercase().as_bytes()).as_bytes().first_chunk().copied()
 }
 
 /// The same for the same names, in any order and letter case.

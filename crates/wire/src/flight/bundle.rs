@@ -96,7 +96,11 @@ impl<'a> Record<'a> {
 
     /// What its request said beyond its bytes.
     pub fn terms(&self) -> RequestTerms {
-        RequestTerms::signed(self.valid_for_ms, &Addressees::from_bytes(self.to).unwrap_or_default())
+        RequestTerms::signed(self.valid_for_ms, &self.addressees())
+    }
+
+    pub(super) fn addressees(&self) -> Addressees {
+        Addressees::from_bytes(self.to).unwrap_or_default()
     }
 
     pub(super) fn info(&self) -> Option<BatchInfo> {

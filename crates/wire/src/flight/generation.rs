@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rankcast_topology::{Hash, Verified};
 
 use super::{
-    Batch, Content, FlightHeader, GenerationInfo, Record, Seq,
+    Addressees, Batch, Content, FlightHeader, GenerationInfo, Record, Seq,
     attestation::{Tree, leaf},
     batch::Member,
     batch_hash,
@@ -103,6 +103,19 @@ impl Generation {
     /// Its batches, in order.
     pub fn batches(self) -> impl Iterator<Item = Batch> {
         self.seqs().map_while(move |seq| self.batch(seq))
+    }
+
+    /// The numbers and addressees of those of its batches that are not for everyone.
+    pub fn addressed(&self) -> Vec<(Seq, Addressees)> {
+        let is_addressed = |(_, to): &(Seq, Addressees)| !to.is_everyone();
+        match &self.info().content {
+            Content::Batch(info) => Vec::from_iter(Some((self.first, info.to.clone())).filter(is_addressed)),
+            &Content::Bundle { count, .. } => self
+                .seqs()
+                .zip(Record::all(&self.payload, count).map(|it| it.addressees()))
+                .filter(is_addressed)
+                .collect(),
+        }
     }
 
     /// The most memory that its batches' attestations add to it.

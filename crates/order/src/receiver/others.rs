@@ -1,0 +1,65 @@
+//! The batches that a receiver has seen to be for others. A subscription loses nothing when those expire.
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+use rankcast_topology::{NodeId, Topology};
+use rankcast_wire::{Generation, History, Seq};
+
+/// Past this the lowest runs are forgotten, and give a gap as if the receiver had never seen them.
+const MAX_RUNS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Others {
+    seqs: RangeSet<Seq>,
+    /// The log's history at the end of each run.
+    histories: BTreeMap<Seq, History>,
+}
+
+impl Others {
+    /// A generation replaces whatever had its numbers before.
+    pub fn note(&mut self, generation: &Generation, me: NodeId, topology: &Topology) {
+        self.seqs.remove(generation.seqs());
+        let mut last = None;
+        for (seq, to) in generation.addressed() {
+            let known = last.take().filter(|(same, _)| *same == to);
+            let is_others = known.map_or_else(|| to.include(me, topology) == Some(false), |it| it.1);
+            last = Some((to, is_others));
+            if is_others {
+                self.seqs.insert(seq..seq + 1);
+                self.histories.remove(&seq);
+                self.histories
+                    .extend((!self.seqs.contains(&(seq + 1))).then(|| (seq + 1, generation.history())));
+            }
+        }
+        while let Some(lowest) = self.seqs.first().filter(|_| self.seqs.len() > MAX_RUNS).cloned() {
+            self.histories = self.histories.split_off(&(lowest.end + 1));
+            self.seqs.remove(lowest);
+        }
+    }
+
+    /// Forgets all if a thief may have signed some, or if ids may have meant this receiver after all.
+    pub fn set_mesh(&mut self, me: NodeId, before: &Topology, topology: &Topology) {
+        let doubts = |it: &Topology| {
+            (it.additions.past.revoked.len(), it.doubtful_ids().filter(|it| it.0 == me).count())
+        };
+        if doubts(before) != doubts(topology) {
+            *self = Self::default();
+        }
+    }
+
+    /// The end of the run that holds `seq`.
+    pub fn end_of_run(&self, seq: Seq) -> Option<Seq> {
+        Some(self.seqs.get(&seq)?.end)
+    }
+
+    /// The start of the first run after `seq`.
+    pub fn next_run(&self, seq: Seq) -> Option<Seq> {
+        Some(self.seqs.overlapping(seq..Seq::MAX).next()?.start)
+    }
+
+    /// The log's history up to `seq` if a run ends there, or else 0.
+    pub fn history_at(&self, seq: Seq) -> History {
+        self.histories.get(&seq).copied().unwrap_or_default()
+    }
+}
