@@ -17,7 +17,7 @@ A parent that has run for long, and writes to a socket before `publish` has star
 Giving no age there would give none to any command. Both keep their expected failures.
 
 **What a tester (a model) then found.** A reader looked at its wall clock only as it took an event, and excused a tenth of the time since. So an idle one missed a pause, or held a later command back for an old step. It now looks with each tie too, and excuses 0.05%.
-Four ways make a fresh command stale, and are open:
+Four ways made a fresh command stale. [The middle two](mesh-wall-clocks-set-in-turn.md) and [Node.js](clients-nodejs-command-is-stale.md) have since been mended:
 
 - It is sent within half a second after all wall clocks step.
 - Only two of the log's wall clocks step, and its receiver starts later.

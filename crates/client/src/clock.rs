@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -23,6 +24,8 @@ const DRIFT: u32 = 5_000;
 /// A wall clock usually gains less than one part in this many, and a smaller step than this is no sign of a pause.
 const SLEW: u32 = 2_000;
 const LEAST_STEP: Duration = Duration::from_millis(100);
+/// How often a publisher with no source looks for one.
+const LOOK: Duration = Duration::from_millis(10);
 
 /// The clocks that count through a suspend, that do not, and that no time daemon slews.
 #[cfg(target_os = "linux")]
@@ -139,11 +142,27 @@ struct Readings {
     best: VecDeque<Reading>,
     round_began: Duration,
     pauses: Pauses,
-    /// This machine's pauses that no reading of this clock came before, each with when it was found.
+    /// This machine's pauses since the last reading, each with when it was found.
+    found: Vec<(Duration, Duration)>,
+    /// Those that no reading of this clock came before.
     unseen: Vec<(Duration, Duration)>,
 }
 
 impl StreamClock {
+    /// Looks for pauses while no readings come, so that none counts for a batch that is made after it.
+    pub(crate) async fn watch(self) -> Infallible {
+        loop {
+            self.look();
+            tokio::time::sleep(LOOK).await;
+        }
+    }
+
+    fn look(&self) {
+        let mut own = self.lock();
+        let pause = own.pauses.take();
+        own.found.extend(pause.map(|pause| (pause, now())));
+    }
+
     /// Takes a reading that has just come, with whether it `opens` a call.
     pub(crate) fn hear(&self, id: Option<u64>, shown_us: u64, opens: bool, now: Duration) {
         let (mut own, reading) =
@@ -151,8 +170,10 @@ impl StreamClock {
         if std::mem::replace(&mut own.id, id) != id || (opens && id.is_none()) {
             own.best.clear();
         }
-        if let Some(pause) = own.pauses.take().filter(|_| own.best.is_empty()) {
-            own.unseen.push((pause, now));
+        let mut found = std::mem::take(&mut own.found);
+        found.extend(own.pauses.take().map(|pause| (pause, now)));
+        if own.best.is_empty() {
+            own.unseen.append(&mut found);
         }
         if own.best.len() < 2 || now >= own.round_began + ROUND {
             own.round_began = now;
@@ -226,13 +247,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug: a later batch ages by the step")]
     fn a_step_before_the_first_reading_ages_no_batch_that_was_made_after_it() {
         let clock = StreamClock::default();
+        let before = now();
         clock.lock().pauses.wall -= ms(30_000);
+        clock.look();
         let made = now();
         clock.hear(Some(1), 90_000_000, true, made + ms(200));
-        assert!(clock.stamp(made) > Some(89_000_000), "known bug: a later batch ages by the step");
+        assert!(clock.stamp(made) > Some(89_000_000) && clock.stamp(before) < Some(60_000_000));
     }
 
     #[test]

@@ -244,7 +244,7 @@ impl Driver {
         opening: Option<usize>,
         work: impl Future<Output = T>,
     ) -> Result<T, Error> {
-        let mut work = std::pin::pin!(work);
+        let (mut work, mut pauses) = (std::pin::pin!(work), std::pin::pin!(self.clock.clone().watch()));
         loop {
             let is_idle = self.is_idle();
             tokio::select! {
@@ -253,6 +253,7 @@ impl Driver {
                 Some(pending) = self.queue.recv(), if is_idle => self.take(pending),
                 moved = self.lookout.later_writer(opening) => return Err(moved),
                 () = self.countdown.expiry(!is_idle) => return Err(self.no_answer()),
+                never = &mut pauses => match never {},
             }
         }
     }

@@ -8,10 +8,12 @@
 //! 2. The writer is raised to a lower bound, so slow answers do not put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
-//! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that is shown to
-//!    have stood still, by another or by its [wall clock](Wall), vouches for nothing before, until it inherits the watch
-//!    of two others. The clock then leaps by all that a stop could have hidden in that poll.
+//! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that another shows to
+//!    have stood still vouches for nothing before, until it inherits the watch of two others. The clock then leaps by
+//!    all that a stop could have hidden in that poll.
 //! 6. A publisher that is ahead of the writer may have run through its stop, so nothing is stamped until keepers have answered.
+//! 7. A [wall clock](Wall) that steps forward may have been set right after a stop of the whole log. Only a machine that
+//!    has itself held the clock, with no such step since, rules that out.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,7 +35,7 @@ const QUICK: Duration = Duration::from_millis(10);
 pub(super) const MEMO_ERROR: Duration = Duration::from_millis(1);
 
 /// Bounds on a stream clock at one moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     /// The epoch that started the clock, which names it.
     pub since: Epoch,
@@ -45,7 +47,21 @@ pub struct Bounds {
     pub most: Time,
     /// Their holder vouches for the time since the clock showed this. In a head, two do.
     pub watched: Time,
+    /// What the clock showed when their holder learnt it, unless it was there at the start.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub joined: Time,
+    /// What it showed when their holder's wall clock last stepped. In a head, the time before which rule 7 doubts it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stepped: Time,
 }
+
+fn is_zero(time: &Time) -> bool {
+    time.0 == 0
+}
+
+/// Bounds, the local time at which they held, and the last look at the wall clock.
+#[derive(Serialize, Deserialize)]
+struct Memo(Bounds, Time, #[serde(default)] Wall);
 
 impl Bounds {
     /// As `watched`, it marks a clock whose first epoch was a writer's of release 0.4.0. No stamp is this early.
@@ -87,6 +103,8 @@ impl Bounds {
             least: ahead.least,
             most: ahead.least + width,
             watched: self.watched.min(told.watched),
+            joined: self.joined,
+            stepped: self.stepped,
             ..latest
         }
     }
@@ -132,13 +150,12 @@ impl Clock {
         });
     }
 
-    /// Looks at the wall clock, as it must before it vouches for anything. See rule 5.
+    /// Looks at the wall clock, as it must before it vouches for anything. See rule 7.
     pub fn look(&mut self, out: &Outbox) {
         if self.wall.has_stepped(out.now, out.wall)
             && let Some((own, (known, _))) = self.bounds(out.now).zip(self.known.as_mut())
         {
-            known.watched = own.most;
-            self.watched.clear();
+            known.stepped = own.most;
         }
     }
 
@@ -178,19 +195,21 @@ impl Clock {
         let is_near = |one: Time, other: Time| Duration::from(one).abs_diff(other.into()) <= MEMO_ERROR;
         if let Some(noted) = self.noted.map(|(noted, then)| noted.moved(then, now))
             && (noted.since, noted.epoch, noted.watched) == (bounds.since, bounds.epoch, bounds.watched)
+            && noted.stepped == bounds.stepped
             && is_near(noted.least, bounds.least)
             && is_near(noted.most, bounds.most)
         {
             return None;
         }
         self.noted = Some((bounds, now));
-        Some(encode(&Tagged((bounds, now))))
+        Some(encode(&Tagged(Memo(bounds, now, self.wall))))
     }
 
     /// Takes an earlier run's memo.
     pub fn recall(&mut self, memo: &[u8], now: Time) {
-        let noted = decode::<Tagged<(Bounds, Time)>>(memo).map(|it| it.0).filter(|&(_, then)| then <= now);
-        self.known = noted.map(|(bounds, then)| (bounds.delayed(MEMO_ERROR), then));
+        let noted = decode::<Tagged<Memo>>(memo).map(|it| it.0).filter(|&Memo(_, then, _)| then <= now);
+        self.wall = noted.as_ref().map_or(self.wall, |&Memo(.., wall)| wall);
+        self.known = noted.map(|Memo(bounds, then, _)| (bounds.delayed(MEMO_ERROR), then));
         self.noted = self.known;
     }
 
@@ -198,7 +217,8 @@ impl Clock {
     pub fn tell(&self, link: LinkId, now: Time) -> Option<Bounds> {
         let own = self.bounds(now)?.delayed(self.round_trip(link, now)?);
         let inherited = self.watched.get(&link).filter(|(since, _)| *since == own.since);
-        Some(Bounds { watched: inherited.map_or(own.most, |&(_, watched)| watched), ..own })
+        let watched = inherited.map_or(own.most, |&(_, watched)| watched);
+        Some(Bounds { watched, joined: Time(0), stepped: Time(0), ..own })
     }
 
     /// Takes the answers to one poll. All who took part inherit what two of them vouch for. Returns whether that is news
@@ -257,7 +277,7 @@ impl Clock {
 
     /// Takes bounds that hold now.
     fn learn(&mut self, told: Bounds, out: &mut Outbox) {
-        let now = out.now;
+        let (told, now) = (Bounds { joined: told.watched, stepped: Time(0), ..told }, out.now);
         let is_alike = |own: &Bounds| (own.since, own.epoch) == (told.since, told.epoch);
         let has_stopped =
             self.bounds(now).filter(is_alike).is_some_and(|own| own.most + LEAST_STOP < told.least);
@@ -333,7 +353,7 @@ impl Clock {
                 epoch,
                 least: shown,
                 most: shown,
-                watched: Time(0),
+                ..Bounds::default()
             });
             self.watched = self.trips.keys().map(|&link| (link, (new.since, new.watched))).collect();
             new
@@ -355,6 +375,10 @@ impl Clock {
         let most =
             all.iter().map(|told| told.least + told.width().saturating_sub(lag)).fold(own.most, Time::max);
         all.sort_by_key(|told| told.watched);
-        Some(Bounds { most, watched: all.get(1).map_or(most, |second| second.watched), ..own })
+        let watched = all.get(1).map_or(most, |second| second.watched);
+        // Rule 7.
+        let unstepped = all.iter().map(|told| told.joined.max(told.stepped)).min();
+        let stepped = unstepped.filter(|_| all.iter().any(|told| told.stepped > Time(0))).unwrap_or_default();
+        Some(Bounds { most, watched: watched.max(stepped), joined: Time(0), stepped, ..own })
     }
 }

@@ -36,7 +36,7 @@ pub struct Stop {
 }
 
 /// Gives two stamps: of the clock since its first epoch, and since its latest.
-pub(super) fn write(Bounds { since, epoch, least, most, watched }: Bounds, head: &mut Head) {
+pub(super) fn write(Bounds { since, epoch, least, most, watched, .. }: Bounds, head: &mut Head) {
     let width = most.since(least);
     let within_us = u32::try_from(width.as_micros()).unwrap_or(u32::MAX);
     head.stamps = [since, epoch].map(|run| Stamp { run, time: most, within_us }).into();
@@ -55,7 +55,14 @@ fn read_own_clock(head: &Head) -> Option<Bounds> {
     let Reading { epoch, time } = head.clock?;
     let (stops, unseen) = head.stops.split_at(head.stops.iter().position(|stop| stop.before == Time::NEVER)?);
     let watched = stops.iter().map(|stop| stop.before).max().unwrap_or(Time(0));
-    Some(Bounds { since: epoch, epoch, least: time, most: time + unseen[0].lost, watched })
+    Some(Bounds {
+        since: epoch,
+        epoch,
+        least: time,
+        most: time + unseen[0].lost,
+        watched,
+        ..Bounds::default()
+    })
 }
 
 /// Stamps that a source or a keeper of release 0.4.0 took are of several clocks, and give no bounds.
@@ -74,6 +81,7 @@ pub(super) fn read_stamps(head: &Head) -> Option<Bounds> {
         least,
         most,
         watched,
+        ..Bounds::default()
     })
 }
 
@@ -101,7 +109,14 @@ impl Handover {
 
     /// A stream clock that goes on from the earlier writer's, and so dates its batches too.
     pub fn clock(&self, now: Time) -> Bounds {
-        Bounds { since: self.epoch, epoch: self.epoch, least: now, most: now, watched: Bounds::INHERITED }
+        Bounds {
+            since: self.epoch,
+            epoch: self.epoch,
+            least: now,
+            most: now,
+            watched: Bounds::INHERITED,
+            ..Bounds::default()
+        }
     }
 
     /// This source has a stream clock. One that began before the earlier writer needs no handing over.

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use rankcast_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use super::LEAST_STOP;
 
@@ -12,7 +13,7 @@ use super::LEAST_STOP;
 const SLEW: u32 = 10;
 
 /// The local clock and the wall clock, at the last look.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Wall(Option<(Time, u64)>);
 
 impl Wall {

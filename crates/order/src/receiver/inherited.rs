@@ -61,7 +61,8 @@ mod tests {
     fn an_inherited_epoch_is_dated_unless_its_wall_clock_shows_a_stop() {
         let since = |watched, stop: u64| {
             let mut inherited = Inherited { sent: [(3, 1_000_000)].into(), own: None };
-            let bounds = Bounds { since: 3, epoch: 4, least: Time(50), most: Time(50), watched };
+            let bounds =
+                Bounds { since: 3, epoch: 4, least: Time(50), most: Time(50), watched, ..Bounds::default() };
             inherited.check(bounds, 1_000_050 + stop).since
         };
         assert_eq!(

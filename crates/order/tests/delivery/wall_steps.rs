@@ -54,13 +54,54 @@ fn a_pause_of_the_whole_log_together_with_the_receiver_makes_nothing_young() {
 }
 
 #[test]
-fn wall_clocks_that_step_in_turn_cost_no_age() {
+fn a_pause_makes_nothing_young_once_wall_clocks_have_been_set_right_in_turn() {
+    // The receiver restarts or a keeper boots after so many are right, or never.
+    for (restarts, boots) in (0..=5).flat_map(|at| [(at, 9), (9, at), (5, at)]).chain([(9, 9)]) {
+        let mut world = World::new(&chain(), 1);
+        world.load(50, 100, secs(1));
+        MACHINES.iter().for_each(|node| world.stop(node, secs(5)));
+        world.run(secs(7));
+        for right in 0..=MACHINES.len() {
+            for (node, _) in [("x", restarts), ("s-k1", boots)].into_iter().filter(|&(_, at)| at == right) {
+                world.kill(node);
+                world.start(node);
+                world.run(secs(2));
+            }
+            MACHINES.iter().rev().nth(right).into_iter().for_each(|node| world.step_wall(node, secs(5)));
+            world.run(secs(3));
+        }
+        assert_only_later_commands_are_fresh(&mut world);
+    }
+}
+
+#[test]
+fn two_wall_clocks_that_step_together_cost_no_age() {
+    for pair in MACHINES.windows(2) {
+        let mut world = World::new(&chain(), 1);
+        let early = world.subscribe("x", Start::At(1));
+        world.kill(if pair.contains(&"s-k3") { "s-k1" } else { "s-k3" });
+        world.load(50, 100, secs(2));
+        pair.iter().for_each(|node| world.step_wall(node, secs(3600)));
+        world.load(50, 100, secs(2));
+        assert_ages_are_tight(&mut world, early);
+    }
+}
+
+/// A command from before that may have waited through a pause, as in the test of clocks that are set right in turn.
+#[test]
+fn wall_clocks_that_step_in_turn_cost_no_age_from_half_a_second_after_the_first() {
     let mut world = World::new(&chain(), 1);
     let early = world.subscribe("x", Start::At(1));
     for node in MACHINES {
         world.step_wall(node, secs(3600));
+        world.run(ms(if node == MACHINES[0] { 600 } else { 0 }));
         world.load(50, 100, secs(2));
     }
+    assert_ages_are_tight(&mut world, early);
+}
+
+/// For the client that has run all along, and at a receiver that starts now.
+fn assert_ages_are_tight(world: &mut World, early: usize) {
     world.start("y");
     let late = world.subscribe("y", Start::At(1));
     world.run(secs(2));
