@@ -193,13 +193,13 @@ async fn open(
 /// Reads the inputs on a thread of their own. A bad file stops the command before anything is sent,
 /// where that can be known without reading far.
 fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
-    let (format, size) = (args.format, args.size as usize);
+    let (format, size, valid_for) = (args.format, args.size as usize, args.valid_for);
     let began = clock::now();
     let open = move |file: &Path, watched: Option<Input>| -> Result<_> {
         let name = name(file);
         let input = watched.map_or_else(|| watch(file, began), Ok)?;
         let mut batches = Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size);
-        let mut narrow = file == Path::new("-");
+        let (mut narrow, mut unwarned) = (file == Path::new("-"), valid_for);
         Ok(std::iter::from_fn(move || {
             let batch = batches.next()?.with_context(|| format!("cannot send {name}"));
             if narrow && batch.as_ref().is_ok_and(|batch| batch.len() >= LARGE_BYTES) {
@@ -208,6 +208,11 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
                 _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), PIPE_BYTES);
             }
             let made = batches.input().get_ref().written(batches.input().buffer().len());
+            if unwarned.take_if(|valid_for| made + *valid_for < began).is_some() {
+                eprintln!(
+                    "warning: what lay in {name} at the start may be older than --valid-for, so it is sent as stale"
+                );
+            }
             Some(batch.map(|payload| Batch { payload, made }))
         }))
     };
