@@ -19,6 +19,7 @@ use crate::{
     asdu::{Asdu, cause},
     master::MOST_OPEN,
     message::{Answer, CONSUMER, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
+    orphans::Orphans,
     pace::Pace,
 };
 
@@ -47,6 +48,7 @@ pub struct Carrier {
     valid_for: Duration,
     room: Arc<Semaphore>,
     pace: std::sync::Mutex<Pace>,
+    orphans: std::sync::Mutex<Orphans>,
     /// Each with its time to start, and its place in the `room`.
     admitted: mpsc::UnboundedSender<(Command, Duration, OwnedSemaphorePermit)>,
 }
@@ -83,6 +85,7 @@ impl Carrier {
             valid_for,
             room,
             pace,
+            orphans: Default::default(),
             admitted,
         });
         tokio::spawn(carrier.clone().prepare_in_order(commands));
@@ -164,14 +167,23 @@ impl Carrier {
             Answer::Rtu(_) => return command.refuse("the reply is no ticket"),
         };
         let stale_at = *came + self.valid_for;
+        let orphans = || self.orphans.lock().expect("no holder panics");
+        orphans().commit(ticket, asdu, stale_at, clock::now());
         let sent = self.send(command, Request::Commit(ticket), stale_at).await;
         drop(own);
         let confirmation = match command.reply(sent, &self.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
-            Answer::Refused(why) => return command.refuse(&why),
+            Answer::Refused(why) => {
+                orphans().withdraw(ticket);
+                return command.refuse(&why);
+            }
             Answer::InDoubt(why) => return command.doubt(&why),
             _ => return command.doubt("the reply is no confirmation of it"),
         };
+        if orphans().may_own(ticket, &confirmation) {
+            return command
+                .doubt("the RTU's answer may be for an equal command from before its gateway restarted");
+        }
         let is_refused = confirmation.is_negative();
         _ = master.send(confirmation);
         info!("{asdu}: {} by the RTU", if is_refused { "refused" } else { "confirmed" });

@@ -10,6 +10,7 @@ mod carrier;
 mod connection;
 pub mod master;
 mod message;
+mod orphans;
 mod pace;
 mod precedence;
 pub mod rtu;

@@ -12,10 +12,24 @@ pub const CONSUMER: &str = "iec104";
 /// enough for a motor-driven disconnector.
 pub const TO_CONFIRM: Duration = Duration::from_secs(10);
 pub const TO_TERMINATE: Duration = Duration::from_secs(30);
+/// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
+pub const NEVER: Duration = Duration::from_secs(60);
 
 /// Random, and good for one command at the process that gave it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(#[serde(with = "hex")] pub [u8; 16]);
+
+impl Ticket {
+    /// Draws one for the process that has drawn this `run`.
+    pub fn draw(run: u64) -> Result<Self, getrandom::Error> {
+        Ok(Self((u128::from(run) << 64 | u128::from(getrandom::u64()?)).to_be_bytes()))
+    }
+
+    /// The half that one process's tickets share.
+    pub fn run(&self) -> &[u8] {
+        &self.0[..8]
+    }
+}
 
 /// A batch.
 #[derive(Debug, Serialize, Deserialize)]

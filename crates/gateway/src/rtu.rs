@@ -30,6 +30,7 @@ const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
 
 struct Gateway {
     receiver: Endpoint,
+    run: u64,
     streams: watch::Receiver<Vec<String>>,
     precedence: Precedence,
     subscriber: Subscriber,
@@ -42,8 +43,14 @@ struct Gateway {
 pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, address: &str) -> Result<()> {
     let mut subscriber = subscribe(&receiver, &streams.borrow());
     subscriber.begin().await;
-    let mut gateway =
-        Gateway { receiver, streams, precedence: Precedence::default(), subscriber, tickets: Tickets::new() };
+    let mut gateway = Gateway {
+        receiver,
+        run: getrandom::u64()?,
+        streams,
+        precedence: Precedence::default(),
+        subscriber,
+        tickets: Tickets::new(),
+    };
     let mut pause = Duration::ZERO;
     loop {
         let mut calling = std::pin::pin!(call(address, std::mem::replace(&mut pause, RETRY)));
@@ -153,9 +160,7 @@ impl Gateway {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
             (Request::Prepare(command), None) => {
-                let mut ticket = Ticket([0; 16]);
-                getrandom::fill(&mut ticket.0)?;
-                self.tickets.prepare(asker, ticket, command, valid_for, now);
+                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, valid_for, now);
             }
             (Request::Commit(ticket), _) => {
                 let came = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);

@@ -6,11 +6,9 @@ use crate::{
     asdu::{Asdu, cause},
     awaited::{Awaited, Settled},
     master::MOST_OPEN,
-    message::{Answer, TO_CONFIRM, TO_TERMINATE, Ticket},
+    message::{Answer, NEVER, TO_CONFIRM, TO_TERMINATE, Ticket},
 };
 
-/// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
-const NEVER: Duration = Duration::from_secs(60);
 pub const OVERTAKEN: &str = "a later command for its object went first";
 
 /// `A` stands for a batch that awaits its reply.

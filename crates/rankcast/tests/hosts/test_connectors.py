@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -9,6 +10,7 @@ import statistics
 import struct
 import subprocess
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -340,7 +342,8 @@ def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone
         assert "receiver-2" in table
 
 
-def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid):
+@pytest.mark.parametrize("both", [False, True])
+def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid, both):
     plant, master = working_plant(grid)
     rtu = BareRtu(plant)
     master.send(1)
@@ -348,11 +351,16 @@ def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands
     plant.gateways.pop("rtu").kill()
     with (grid / "rtu.log").open("a") as log:
         grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()], stderr=log)
-    rtu = BareRtu(plant)
+    if both:
+        plant.restart("master")
+        master = BareMaster()
+    rtu, earlier = BareRtu(plant), len(plant.log("master"))
     master.send(1)
     again = rtu.take()
     rtu.answer(slow, CONFIRMED | NEGATIVE)
     rtu.answer(again, CONFIRMED)
-    eventually("the first one's doubt", lambda: "in doubt" in plant.log("master"))
-    with known_bug("a restarted gateway has forgotten the unanswered command"):
-        assert "refused by the RTU" not in plant.log("master")
+    eventually(
+        "its end", lambda: re.search("by the RTU|its gateway restarted", plant.log("master")[earlier:])
+    )
+    with known_bug("no gateway remembers the unanswered command") if both else nullcontext():
+        assert "by the RTU" not in plant.log("master")[earlier:]
