@@ -33,6 +33,8 @@ pub struct Command {
     pub receiver: String,
     /// The earliest that it can have come, on [`clock::now`].
     pub came: Duration,
+    /// The latest.
+    pub read: Duration,
     pub master: mpsc::UnboundedSender<Asdu>,
 }
 
@@ -206,14 +208,12 @@ impl Carrier {
     /// Queues a request, unless that takes `until` that time on [`clock::now`]. An error says why it was not sent.
     async fn send(&self, command: &Command, request: Request, until: Duration) -> Result<Receipt, String> {
         self.gone.borrow().get(&command.receiver).cloned().map_or(Ok(()), Err)?;
+        let made = if matches!(request, Request::Prepare(_)) { command.read } else { command.came };
         let queued = async {
             let (mut publisher, mut is_new) = (self.publisher.lock().await, false);
             loop {
                 let (to, payload) = (vec![command.receiver.clone()], serde_json::json!(request).to_string());
-                match publisher
-                    .send_made_to(Some(to), payload.into(), Some(self.valid_for), command.came)
-                    .await
-                {
+                match publisher.send_made_to(Some(to), payload.into(), Some(self.valid_for), made).await {
                     // A publisher ends with its first failure.
                     Err(_) if !is_new => (*publisher, is_new) = (open(&self.sources).await?, true),
                     sent => return sent,
@@ -260,7 +260,7 @@ impl Command {
         }
     }
 
-    fn refuse(&self, why: &str) {
+    pub fn refuse(&self, why: &str) {
         _ = self.master.send(self.asdu.refused(self.asdu.cause() + 1));
         warn!("{}: not carried out: {why}", self.asdu);
     }

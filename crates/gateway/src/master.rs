@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -21,6 +21,7 @@ use crate::{
     asdu::{Asdu, EVERY_STATION, INTERROGATION, cause},
     carrier::{self, Carrier, Command},
     connection::{Connection, LOOK_EVERY, drained_now},
+    precedence::{OVERTAKEN, Precedence},
     session::Session,
 };
 
@@ -38,6 +39,7 @@ type Stations = BTreeMap<u16, (String, FileError)>;
 struct Gateway {
     stations: Stations,
     carrier: Arc<Carrier>,
+    precedence: Mutex<Precedence>,
 }
 
 /// Takes masters' commands at `address`, and sends each to the receiver that `stations` gives, unless that takes longer than
@@ -69,7 +71,7 @@ pub async fn run(
     let receivers = stations.values().map(|(receiver, _)| receiver.clone());
     let carrier = Carrier::start(sources, described, publisher, valid_for);
     tokio::spawn(carrier.clone().watch_receivers(receivers.collect()));
-    let gateway = Arc::new(Gateway { stations, carrier });
+    let gateway = Arc::new(Gateway { stations, carrier, precedence: Mutex::default() });
     let mut drained = clock::now();
     loop {
         let (place, gateway) = (masters.clone().acquire_owned().await?, gateway.clone());
@@ -103,6 +105,7 @@ fn read_stations(text: &Text) -> Result<Stations, FileError> {
 
 impl Gateway {
     async fn serve(self: Arc<Self>, socket: TcpStream, drained: Duration) -> Result<()> {
+        let from = socket.peer_addr()?.to_string();
         let mut connection = Connection::new(socket, Session::controlled)?;
         connection.drained = drained;
         let (master, mut answers) = mpsc::unbounded_channel();
@@ -118,12 +121,21 @@ impl Gateway {
                 match self.route(&asdu) {
                     Ok(receiver) => {
                         let (came, master) = (connection.drained, master.clone());
-                        self.carrier.admit(Command { asdu, receiver, came, master });
+                        self.admit(Command { asdu, receiver, came, read: clock::now(), master }, &from);
                     }
                     Err(own) => own.into_iter().for_each(|it| connection.session.send(it, Instant::now())),
                 }
             }
         }
+    }
+
+    fn admit(&self, command: Command, from: &str) {
+        let (mut precedence, read) = (self.precedence.lock().expect("no holder panics"), Instant::now());
+        if precedence.is_overtaken(&command.asdu, from, read - (command.read - command.came)) {
+            return command.refuse(OVERTAKEN);
+        }
+        precedence.note(&command.asdu, from, read);
+        self.carrier.admit(command);
     }
 
     /// The receiver that an ASDU is for, or else this gateway's own answers to it.

@@ -34,10 +34,10 @@ impl Ticket {
 /// A batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Hold this command, and do nothing yet.
+    /// Hold this command, and do nothing yet. The batch dates from the command's reading.
     #[serde(rename = "iec104_prepare")]
     Prepare(Asdu),
-    /// Give it to the RTU, and answer with the confirmation.
+    /// Give it to the RTU, and answer with the confirmation. The batch dates from the earliest that the command can have come.
     #[serde(rename = "iec104_commit")]
     Commit(Ticket),
     /// Answer with the termination.

@@ -1,30 +1,36 @@
-//! Which of two masters' gateways had its command for an object later. Each keeps only its own commands in order.
+//! Which of two senders had its command for an object later. Each keeps only its own commands in order.
+//!
+//! A command came at some time between the last look at its socket and its reading. It may follow another sender's only if it
+//! certainly came later.
 
 use std::{
     collections::HashMap,
     time::{Duration, Instant},
 };
 
-use crate::asdu::Asdu;
+use crate::{asdu::Asdu, connection::LOOK_EVERY};
 
 /// Longer than a master lets any command wait.
 const REMEMBERED: Duration = Duration::from_secs(60);
+/// Commands that come within this time of each other may go in either order. It covers a late look, and an age's excess.
+const TOGETHER: Duration = LOOK_EVERY.saturating_mul(3);
+pub const OVERTAKEN: &str = "another master's command for its object went first, and may be the later";
 
-/// For each object, the publisher of the last command that went to the RTU, and when that command came to it.
+/// For each object, the sender of the last command that went on, and when that command was read.
 #[derive(Default)]
 pub struct Precedence(HashMap<Vec<u8>, (String, Instant)>);
 
 impl Precedence {
-    /// Whether another publisher's later command has gone first.
-    pub fn is_overtaken(&self, command: &Asdu, publisher: &str, came: Instant) -> bool {
-        self.0.get(command.object()).is_some_and(|(other, later)| other != publisher && came < *later)
+    /// Whether another sender's command has gone first that may be later than this, which `came` no earlier than then.
+    pub fn is_overtaken(&self, command: &Asdu, sender: &str, came: Instant) -> bool {
+        self.0.get(command.object()).is_some_and(|(other, read)| other != sender && came + TOGETHER < *read)
     }
 
-    /// The command goes to the RTU.
-    pub fn note(&mut self, command: &Asdu, publisher: &str, came: Instant) {
+    /// The command goes on.
+    pub fn note(&mut self, command: &Asdu, sender: &str, read: Instant) {
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, (_, earlier)| came < *earlier + REMEMBERED);
+            self.0.retain(|_, (_, earlier)| read < *earlier + REMEMBERED);
         }
-        self.0.insert(command.object().into(), (publisher.into(), came));
+        self.0.insert(command.object().into(), (sender.into(), read));
     }
 }

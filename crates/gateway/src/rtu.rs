@@ -14,9 +14,9 @@ use tracing::{info, warn};
 use crate::{
     connection::Connection,
     message::{Answer, CONSUMER, Request, Ticket},
-    precedence::Precedence,
+    precedence::{OVERTAKEN, Precedence},
     session::Session,
-    tickets::{OVERTAKEN, Tickets},
+    tickets::Tickets,
 };
 
 /// How soon an RTU is called again, and how long a call may take. It is on the substation's own network.
@@ -155,21 +155,22 @@ impl Gateway {
         let obstacle =
             batch.stale.then_some("it is stale").or(rtu.is_none().then_some("the RTU is not connected"));
         let (asker, now) = ((stream, batch.seq), Instant::now());
+        let made = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);
         match (request, obstacle) {
             (Request::Prepare(_), Some(obstacle)) => {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
             (Request::Prepare(command), None) => {
-                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, valid_for, now);
+                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, made, now + valid_for);
             }
             (Request::Commit(ticket), _) => {
-                let came = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);
-                let is_overtaken =
-                    |command: &&_| self.precedence.is_overtaken(command, &batch.publisher, came);
-                let obstacle =
-                    obstacle.or(self.tickets.command(ticket).filter(is_overtaken).and(Some(OVERTAKEN)));
+                let (is_overtaken, read) =
+                    self.tickets.command(ticket).map_or((false, now), |(command, read)| {
+                        (self.precedence.is_overtaken(command, &batch.publisher, made), read)
+                    });
+                let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {
-                    self.precedence.note(&command, &batch.publisher, came);
+                    self.precedence.note(&command, &batch.publisher, read);
                     rtu.send(command, now);
                 }
             }

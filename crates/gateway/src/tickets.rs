@@ -1,15 +1,14 @@
 //! The commands that an RTU's gateway has in hand. Each goes through its states once, in order.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::{
     asdu::{Asdu, cause},
     awaited::{Awaited, Settled},
     master::MOST_OPEN,
     message::{Answer, NEVER, TO_CONFIRM, TO_TERMINATE, Ticket},
+    precedence::OVERTAKEN,
 };
-
-pub const OVERTAKEN: &str = "a later command for its object went first";
 
 /// `A` stands for a batch that awaits its reply.
 enum State<A> {
@@ -25,6 +24,8 @@ enum State<A> {
 struct Open<A> {
     ticket: Ticket,
     command: Asdu,
+    /// When its master's gateway read it.
+    read: Instant,
     state: State<A>,
     termination: Option<Asdu>,
     until: Instant,
@@ -44,22 +45,22 @@ impl<A> Tickets<A> {
         Self { open, confirmations, answers }
     }
 
-    /// Holds a command that is valid for so long.
-    pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, valid_for: Duration, now: Instant) {
+    /// Holds a command that was `read` then, and is stale by `stale_at`.
+    pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, read: Instant, stale_at: Instant) {
         if command.selects().is_none() {
             return self.answers.push((asker, Answer::Refused("it is no command".into())));
         } else if self.open.len() >= MOST_OPEN {
             return self.answers.push((asker, Answer::Refused("too many commands are open".into())));
         }
         // It is kept while the master's gateway waits, which a late commit can then still tell that nothing was done.
-        let until = now + valid_for + TO_CONFIRM;
-        self.open.push(Open { ticket, command, state: State::Prepared, termination: None, until });
+        let until = stale_at + TO_CONFIRM;
+        self.open.push(Open { ticket, command, read, state: State::Prepared, termination: None, until });
         self.answers.push((asker, Answer::Prepared(ticket)));
     }
 
-    /// The command that a ticket is for.
-    pub fn command(&self, ticket: Ticket) -> Option<&Asdu> {
-        self.open.iter().rfind(|open| open.ticket == ticket).map(|open| &open.command)
+    /// The command that a ticket is for, and when it was read.
+    pub fn command(&self, ticket: Ticket) -> Option<(&Asdu, Instant)> {
+        self.open.iter().rfind(|open| open.ticket == ticket).map(|open| (&open.command, open.read))
     }
 
     /// Spends a ticket. Returns the command to send, unless there is an `obstacle`.
@@ -206,13 +207,15 @@ fn forgotten() -> Answer {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const TICKET: Ticket = Ticket([7; 16]);
 
     fn prepared(now: Instant) -> (Tickets<u8>, Asdu) {
         let (mut tickets, command) = (Tickets::new(), Asdu::new(&[45, 1, 6, 0, 17, 0, 1, 0, 0, 1]).unwrap());
-        tickets.prepare(0, TICKET, command.clone(), Duration::ZERO, now);
+        tickets.prepare(0, TICKET, command.clone(), now, now);
         tickets.answers.clear();
         (tickets, command)
     }
@@ -264,7 +267,7 @@ mod tests {
         }
 
         fn give(&mut self, number: u8, command: Asdu) {
-            self.0.prepare(0, Ticket([number; 16]), command, Duration::ZERO, self.1);
+            self.0.prepare(0, Ticket([number; 16]), command, self.1, self.1);
             assert!(self.0.commit(number, Ticket([number; 16]), None, self.1).is_some());
         }
 
@@ -377,7 +380,7 @@ mod tests {
     #[test]
     fn a_command_that_another_gateways_has_overtaken_is_refused() {
         let mut bay = Bay::new();
-        bay.0.prepare(0, TICKET, double(CLOSE, cause::ACTIVATION, 0), Duration::ZERO, bay.1);
+        bay.0.prepare(0, TICKET, double(CLOSE, cause::ACTIVATION, 0), bay.1, bay.1);
         bay.order(2, OPEN);
         assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
         assert!(matches!(bay.0.answers.last(), Some((1, Answer::Refused(_)))));
@@ -386,7 +389,7 @@ mod tests {
     #[test]
     fn a_publisher_gets_no_ticket_for_what_is_no_command() {
         let (mut bay, reset) = (Bay::new(), Asdu::new(&[105, 1, 6, 0, 17, 0, 0, 0, 0, 1]).unwrap());
-        bay.0.prepare(0, TICKET, reset, Duration::ZERO, bay.1);
+        bay.0.prepare(0, TICKET, reset, bay.1, bay.1);
         assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
     }
 }

@@ -127,11 +127,11 @@ fn merge_into_a_sparse_feed(size: &str, mbit: &str, delay_ms: &str, seeds: Range
         traffic = { rate = 5, size = SIZE }
         fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
     fs::write(&file, text.replace("SIZE", size).replace("MBIT", mbit).replace("DELAY", delay_ms)).unwrap();
-    for seed in seeds {
+    seeds.into_par_iter().for_each(|seed| {
         let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
         assert!(summary.ok, "{summary}");
         assert!(!reports_withholding(&summary), "a sound uplink is reported\n{summary}");
-    }
+    });
 }
 
 #[test]

@@ -27,6 +27,15 @@ def working_plant(grid):
     return plant, master
 
 
+def patient_gateway(grid, port):
+    flags = [*SIDES["master"].replace("2404", str(port)).split(), "--valid-for", "20s"]
+    gateway = grid.process([RANKCAST, "gateway", "iec104", *flags], stderr=subprocess.PIPE)
+    assert b"listening" in gateway.stderr.readline()
+    master = BareMaster(port)
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    return gateway, master
+
+
 def send(grid, name, contents=b"new", source="source-1"):
     (grid / name).write_bytes(contents)
     return grid.run("file", "send", source, name, "--wait", "receiver-1", "--timeout", "30s")
@@ -167,18 +176,7 @@ def test_an_earlier_command_does_not_follow_another_gateways_later_one(grid):
     grid.edit("rate = 2000", "rate = 20")
     grid.ok("topology", "apply", "--yes", "--all")
     plant.gateways.pop("master").kill()
-
-    def master_at(port):
-        flags = SIDES["master"].replace("2404", str(port)).split()
-        gateway = grid.process(
-            [RANKCAST, "gateway", "iec104", *flags, "--valid-for", "20s"], stderr=subprocess.PIPE
-        )
-        assert b"listening" in gateway.stderr.readline()
-        master = BareMaster(port)
-        eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
-        return master
-
-    busy, idle = master_at(2406), master_at(2407)
+    (_, busy), (_, idle) = patient_gateway(grid, 2406), patient_gateway(grid, 2407)
     for value in range(1, 101):
         busy.send(value)
     time.sleep(3)
@@ -186,6 +184,31 @@ def test_an_earlier_command_does_not_follow_another_gateways_later_one(grid):
     for _ in range(100):
         busy.answer()
     assert plant.operated[-1] == 200
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_commands_that_came_while_their_gateways_were_paused_are_not_reversed(grid, gateways):
+    plant, started = Plant(grid), [patient_gateway(grid, 2406 + at) for at in range(gateways)]
+    sides = [started[0], (started[-1][0], BareMaster(2405 + gateways))]
+    for value in range(1, 9, 2):
+        sides.reverse()
+        (_, first), (_, second) = sides
+        signal_the_later_first(sides, signal.SIGSTOP)
+        # An acknowledgement, so that the later command's socket is ready first.
+        second.socket.sendall(struct.pack("<BBHH", 0x68, 4, 1, second.received))
+        first.send(value)
+        time.sleep(0.3)
+        second.send(value + 1)
+        signal_the_later_first(sides, signal.SIGCONT)
+        confirmed = [value + at for at, master in enumerate([first, second]) if master.answer() == CONFIRMED]
+        assert confirmed and [it for it in plant.operated if it >= value] == confirmed
+        time.sleep(0.5)
+
+
+def signal_the_later_first(sides, number):
+    for gateway, _ in reversed(sides):
+        gateway.send_signal(number)
+        time.sleep(0.3)
 
 
 def test_a_stations_receiver_may_be_written_in_any_case(grid):
