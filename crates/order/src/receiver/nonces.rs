@@ -119,7 +119,9 @@ impl Nonces {
     pub fn answered(&mut self, head: &Head, nonces: &[Nonce], now: Time) -> Option<(Drawn, Option<Time>)> {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
         let took = now.since(drawn.at);
-        let usual = self.took.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
+        // If earlier nonces got no answer, the first that does may have waited for the log to go on.
+        let last = self.took.or((drawn.number > 0).then_some(Duration::ZERO));
+        let usual = last.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
         if drawn.number + 1 == self.drawn {
             // To the start of a second, about a second later.
             let wait = match (head.clock, drawn.wall) {

@@ -213,7 +213,12 @@ fn a_command_waits_for_a_tie_while_the_log_is_halted_and_not_while_it_goes_on() 
     world.run(secs(2));
     world.assert_complete(x);
     for got in &world.clients[x].batches {
-        assert!(!got.stale && got.age.is_some_and(|age| age < got.latency + ms(1500)), "{:?}", got.age);
+        assert!(
+            !got.stale && got.age.is_some_and(|age| age < got.latency + ms(150)),
+            "{:?} for {:?}",
+            got.age,
+            got.latency
+        );
     }
 
     world.liars.insert(world.id("b"), Liar::Withholds);

@@ -69,3 +69,19 @@ fn no_fresh_command_is_stale_that_only_a_paused_clock_has_dated() {
 fn no_fresh_command_is_stale_after_a_pause_of_the_whole_log() {
     assert_none_is_stale(&LOG, true);
 }
+
+/// No clock has run through the boots, which may have taken any time.
+#[test]
+#[should_panic(expected = "known bug: fresh commands count as stale")]
+fn no_fresh_command_is_stale_after_all_the_logs_machines_have_booted() {
+    let mut world = World::new(&chain(), 1);
+    world.log.valid_for_ms = Some(60_000);
+    world.load(50, 100, secs(1));
+    LOG.iter().for_each(|node| world.kill(node));
+    LOG.iter().chain(&["x"]).for_each(|node| world.start(node));
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(10));
+    world.assert_complete(x);
+    let is_fresh = world.clients[x].batches.iter().all(|got| !got.stale);
+    assert!(is_fresh, "known bug: fresh commands count as stale");
+}
