@@ -6,8 +6,8 @@ Found by a tester (a model) of the clients and connectors, on real processes of 
 
 **Cause.** A record listed today's receivers, and those that had the batch.
 
-**Fix.** It lists the batch's addressees too. For a batch to everyone, a removed receiver that missed it still has no row: the history does not say who took which stream.
+**Fix.** It lists the batch's addressees too. For a batch to everyone, the monitor records who takes which stream as it gets each version. A receiver has a row until the monitor learnt that it had left. One that has had two ids has one row.
 
-**Cost.** None.
+**Cost.** A list of receivers for each version and each start of the monitor. Records of 0.5.0 have none.
 
-**Test.** `test_the_history_shows_a_removed_addressee_that_missed_its_command`.
+**Test.** `test_the_history_shows_a_removed_addressee_that_missed_its_command`, and `a_removed_receiver_has_a_row_…` in `crates/sim/tests/mesh/history.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** A small write for each flight, and 2 MB of disk for a stream. After a restart a monitor collects up to 8,192 times again.
 
-**Left open.** The file is not synced, and the write races the delivery, since no disk may hold up a command. A power cut, or a kill within that race, can still give the later time.
+**Left open.** The file is not synced, and the write races the delivery, since no disk may hold up a command. A power cut, or a kill within that race, can still give the later time, which is [marked](history-late-time-is-unmarked.md).

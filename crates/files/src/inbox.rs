@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::fs::{XattrFlags, fsetxattr, getxattr};
@@ -35,6 +35,8 @@ pub struct Inbox {
     /// How many pieces this run has taken, and between which of those each draft has grown.
     pieces: u64,
     growth: BTreeMap<PathBuf, Range<u64>>,
+    /// When a span of [`ABANDONED`] last ended, and the pieces in it. A step of the wall clock ages none from those on.
+    watch: (Instant, Range<u64>),
 }
 
 impl Inbox {
@@ -45,7 +47,7 @@ impl Inbox {
         fs::create_dir_all(&folder)?;
         folder.ancestors().skip(1).take(new).try_for_each(sync)?;
         let (unsynced, unfitting, pieces, growth) = Default::default();
-        Ok(Self { folder, unsynced, unfitting, pieces, growth })
+        Ok(Self { folder, unsynced, unfitting, pieces, growth, watch: (Instant::now(), 0..0) })
     }
 
     /// Takes pieces in the stream's order, and any again since the last [`sync`](Self::sync). A file's last gives its verdict.
@@ -57,8 +59,12 @@ impl Inbox {
             let changed = draft.metadata().and_then(|draft| draft.modified());
             changed.is_ok_and(|changed| changed.elapsed().is_ok_and(|idle| idle > ABANDONED))
         };
+        if self.watch.0.elapsed() > ABANDONED {
+            self.watch = (Instant::now(), self.watch.1.end..self.pieces);
+        }
         if *offset == 0 {
-            self.sweep(|draft, _| is_abandoned(draft))?;
+            let long_ago = self.watch.1.start;
+            self.sweep(|draft, grew| grew <= long_ago && is_abandoned(draft))?;
         }
         self.pieces += 1;
         let growth = self.growth.entry(draft.clone()).or_insert(self.pieces..0);

@@ -106,3 +106,14 @@ fn a_replaced_file_keeps_its_acl_and_stays_read_only() {
     let len = rustix::fs::getxattr(&path, ACL, &mut kept[..]).unwrap();
     assert_eq!(kept[..len], acl);
 }
+
+#[test]
+fn a_step_of_the_wall_clock_removes_no_draft_that_is_growing() {
+    let (folder, batches) = (tempdir().unwrap(), pieces("long", 50_000));
+    let mut inbox = Inbox::open(folder.path()).unwrap();
+    let mut take = |batch| inbox.take(&Piece::parse(batch).unwrap()).unwrap();
+    take(&batches[0]);
+    let draft = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    fs::File::open(&draft).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert_eq!([&pieces("other", 1)[0], &batches[1]].map(take), [Some(Ok(())), Some(Ok(()))]);
+}

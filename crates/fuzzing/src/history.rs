@@ -39,7 +39,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let steps = decode(&[2, 2, 1, 9, 2, 3, 8]).expect("these are two");
     let marks = (
         Label::Marks(StreamId(0), 1..5),
-        Block::Marks(vec![(RECORDING.mesh.node_named("x").expect("it is there"), steps)]),
+        Block::Marks(vec![(RECORDING.mesh.node_named("x").expect("it is there"), steps)], [1].into()),
     );
     let letters =
         (2..).zip(places()).map(|(form, (tape, _, envelope))| match decode(&envelope.letter.body) {

@@ -13,6 +13,7 @@ mod courier;
 mod coverage;
 mod historian;
 pub mod message;
+mod roster;
 mod search;
 pub mod segment;
 mod witness;

@@ -1,11 +1,11 @@
 //! What travels under [`rankcast_wire::Topic::History`].
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankcast_receipts::message::{Letter, LetterKey};
 use rankcast_topology::{Hash, LinkId, MAX_HOPS, NodeId, StreamId};
-use rankcast_wire::{Addressees, Seq, decode, encode};
+use rankcast_wire::{Addressees, Extent, Seq, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The most room that a question may give its answer: a tenth of a second of 100,000 small batches.
@@ -109,6 +109,9 @@ pub enum Answer {
         covers: Range<Seq>,
         /// Each an encoded [`Commit`].
         commits: Vec<Bytes>,
+        /// The numbers at which the log was restarted. Release 0.5.0 sends none.
+        #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+        restarts: Vec<Seq>,
     },
     /// A receiver's next marks.
     Marks {
@@ -121,6 +124,9 @@ pub enum Answer {
         /// The [`check_digits`] of each mark's last batch, where they are known. Release 0.5.0 sends none.
         #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
         digits: Vec<Option<Digits>>,
+        /// The places of the marks that [are in doubt](Mark::maybe_earlier). Release 0.5.0 sends none.
+        #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+        doubtful: BTreeSet<usize>,
     },
 }
 
@@ -142,6 +148,19 @@ pub struct Mark {
     pub seqs: Range<Seq>,
     /// The receiver's wall clock, in Unix milliseconds.
     pub wall_ms: u64,
+    /// The log had them when the receiver started, so an earlier run may have had them too, and lost its note of that.
+    #[serde(skip)]
+    pub maybe_earlier: bool,
+}
+
+/// The places of those among `marks` that are in doubt.
+pub(crate) fn doubtful<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> BTreeSet<usize> {
+    marks.into_iter().enumerate().filter_map(|(at, mark)| mark.maybe_earlier.then_some(at)).collect()
+}
+
+/// The numbers at which a log was restarted.
+pub(crate) fn restarts(log: &Extent) -> Vec<Seq> {
+    log.voids.iter().map(|void| void.start).collect()
 }
 
 /// Consecutive batches of one flight.

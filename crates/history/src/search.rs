@@ -8,12 +8,13 @@ use std::{
 
 use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::{Hash, NodeId, StreamId, Topology};
-use rankcast_wire::{Seq, decode};
+use rankcast_wire::{Addressees, Seq, decode};
 
 use crate::{
     coverage::Coverage,
     historian::span,
     message::Commit,
+    roster::{Place, Roster},
     segment::{Block, Label, Opening, Reader, Steps},
 };
 
@@ -58,7 +59,7 @@ pub struct Record {
     pub source: String,
     /// See [`Commit::wall`].
     pub committed: u64,
-    /// Those that take the stream, and any others that had the batch.
+    /// Those that take the stream or took it then, and any others that had the batch.
     pub receivers: Vec<Had>,
 }
 
@@ -71,6 +72,8 @@ pub struct Had {
     pub is_addressee: bool,
     /// By when it had the batch, in Unix microseconds, if it has said so.
     pub wall: Option<u64>,
+    /// See [`Mark::maybe_earlier`](crate::message::Mark::maybe_earlier).
+    pub maybe_earlier: bool,
 }
 
 /// What a search has seen of the history as a whole.
@@ -93,8 +96,8 @@ pub fn search<R: Read + Seek>(
     wanted: &Wanted,
     mut take: impl FnMut(Record) -> io::Result<()>,
 ) -> io::Result<Found> {
-    let (lens, known, marked, coverage, found) = Default::default();
-    let mut search = Search { open, lens, topology, wanted, known, marked, coverage, found };
+    let (lens, known, roster, marked, coverage, found) = Default::default();
+    let mut search = Search { open, lens, topology, wanted, known, roster, marked, coverage, found };
     let mut holding = Vec::new();
     for segment in 0..segments {
         let earlier = BTreeMap::from_iter(search.coverage.iter().map(|(&id, it)| (id, it.recorded.clone())));
@@ -102,8 +105,9 @@ pub fn search<R: Read + Seek>(
     }
     let (mut round, mut batches) = (Vec::new(), 0);
     for (segment, mut earlier) in holding {
-        let mut reader = search.reader(segment)?;
+        let (mut reader, mut openings) = (search.reader(segment)?, 0);
         while let Some(label) = reader.next_label()? {
+            openings += usize::from(matches!(label, Label::Opening));
             let Some((stream, seqs)) = search.recorded(&label) else { continue };
             let earlier = earlier.entry(stream).or_default();
             if search.is_wanted(&label) {
@@ -120,7 +124,7 @@ pub fn search<R: Read + Seek>(
                 let commits = commits.iter().filter_map(|commit| decode::<Commit>(commit));
                 for commit in commits.filter(|commit| wanted.walls.contains(&commit.wall)) {
                     batches += commit.batches.len();
-                    round.push((stream, commit, new.clone()));
+                    round.push((stream, commit, new.clone(), (segment, openings)));
                 }
             }
             earlier.insert(seqs);
@@ -143,28 +147,34 @@ struct Search<'a, F> {
     wanted: &'a Wanted,
     /// The latest names, and the oldest opening's numbers. Batches below those may have lost marks with a segment.
     known: Option<Opening>,
+    roster: Roster,
     /// The numbers that each segment has marks of.
     marked: BTreeMap<(usize, StreamId), Range<Seq>>,
     coverage: BTreeMap<StreamId, Coverage>,
     found: Found,
 }
 
-/// For each receiver, the wall time in milliseconds by which it had each number.
-type Times = BTreeMap<NodeId, RangeMap<Seq, u64>>;
+/// For each receiver, the wall time in milliseconds by which it had each number, and whether that is in doubt.
+type Times = BTreeMap<NodeId, RangeMap<Seq, (u64, bool)>>;
 
 impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
     /// Reads a segment's labels, and returns whether it may hold a batch that is wanted.
     fn survey(&mut self, segment: usize) -> io::Result<bool> {
         self.lens.push((self.open)(segment)?.seek(SeekFrom::End(0))?);
-        let (mut reader, mut holds) = (self.reader(segment)?, false);
+        let (mut reader, mut holds, mut openings) = (self.reader(segment)?, false, 0);
         while let Some(label) = reader.next_label()? {
             holds |= self.is_wanted(&label);
             match label {
                 Label::Opening => {
+                    openings += 1;
                     let Some(Block::Opening(opening)) = reader.block()? else { continue };
+                    self.roster.open(&opening, (segment, openings));
                     let known = self.known.get_or_insert_with(|| opening.clone());
                     known.nodes.extend(opening.nodes);
                     known.streams.extend(opening.streams);
+                }
+                Label::Commits(stream, seqs, _) if seqs.is_empty() => {
+                    self.coverage.entry(stream).or_default().reach(seqs.end)
                 }
                 Label::Commits(_, ref all, ref walls) => {
                     let Some((stream, seqs)) = self.recorded(&label) else { continue };
@@ -224,18 +234,19 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
 
     fn finish_round(
         &mut self,
-        mut round: Vec<(StreamId, Commit, RangeSet<Seq>)>,
+        mut round: Vec<(StreamId, Commit, RangeSet<Seq>, Place)>,
         take: &mut impl FnMut(Record) -> io::Result<()>,
     ) -> io::Result<()> {
-        round.sort_by_key(|(_, commit, _)| commit.wall);
+        round.sort_by_key(|(_, commit, ..)| commit.wall);
         let mut numbers = BTreeMap::<_, RangeSet<Seq>>::new();
-        for (stream, commit, _) in &round {
+        for (stream, commit, ..) in &round {
             let end = commit.first.saturating_add(commit.batches.len() as u64).min(self.wanted.seqs.end);
             let seqs = commit.first.max(self.wanted.seqs.start)..end;
             numbers.entry(*stream).or_default().extend(Some(seqs).filter(|seqs| !seqs.is_empty()));
         }
         let times = self.times(&numbers)?;
-        for (stream, commit, new) in round {
+        for (stream, commit, new, place) in round {
+            let former = BTreeSet::from_iter(self.roster.former(stream, commit.wall, place));
             let mut publisher = String::new();
             for (seq, entry) in (commit.first..Seq::MAX).zip(commit.batches) {
                 publisher = entry.publisher.unwrap_or(publisher);
@@ -244,23 +255,6 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     continue;
                 }
                 taken.insert(seq..seq + 1);
-                // An addressee that missed the batch must show, even once the topology has lost it.
-                let (listed, times) = (
-                    entry.to.receivers(self.topology).filter(|_| !entry.to.is_everyone()).unwrap_or_default(),
-                    &times[&stream],
-                );
-                let had = |&node: &NodeId| {
-                    let wall =
-                        times.get(&node).and_then(|times| times.get(&seq)).map(|ms| ms.saturating_mul(1000));
-                    let is_listed = listed.contains(&node);
-                    let had = || Had {
-                        receiver: self.node_name(node),
-                        is_addressee: is_listed || entry.to.include(node, self.topology) != Some(false),
-                        wall,
-                    };
-                    (wall.is_some() || is_listed || self.topology.carries(node, stream)).then(had)
-                };
-                let receivers = times.keys().chain(listed.iter().filter(|node| !times.contains_key(node)));
                 take(Record {
                     stream: self.stream_name(stream),
                     seq,
@@ -270,11 +264,44 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     hash: entry.hash,
                     source: self.node_name(commit.source),
                     committed: commit.wall,
-                    receivers: receivers.filter_map(had).collect(),
+                    receivers: self.receivers((stream, seq), &entry.to, &former, &times[&stream]),
                 })?;
             }
         }
         Ok(())
+    }
+
+    /// A batch's rows. One that missed the batch must show, even once the topology has lost it.
+    fn receivers(
+        &self,
+        (stream, seq): (StreamId, Seq),
+        to: &Addressees,
+        former: &BTreeSet<NodeId>,
+        times: &Times,
+    ) -> Vec<Had> {
+        let listed = to.receivers(self.topology).unwrap_or_default();
+        let time = |node| times.get(&node).and_then(|times| times.get(&seq)).copied();
+        let row = |node| Had {
+            receiver: self.node_name(node),
+            is_addressee: listed.contains(&node) || to.include(node, self.topology) != Some(false),
+            wall: time(node).map(|(ms, _)| ms.saturating_mul(1000)),
+            maybe_earlier: time(node).is_some_and(|(_, maybe_earlier)| maybe_earlier),
+        };
+        let shows = |&node: &NodeId| time(node).is_some() || self.topology.carries(node, stream);
+        let mut nodes = Vec::from_iter(times.keys().copied().filter(shows));
+        nodes.extend(listed.union(former).copied().filter(|node| !shows(node)));
+        // A renaming or a merge gives a receiver a second id. It has one row, which has its time if any does.
+        if nodes.iter().any(|node| !self.topology.nodes.contains_key(node)) {
+            let (mut best, mut badges, mut names) = (nodes.clone(), BTreeSet::new(), BTreeSet::new());
+            best.sort_by_key(|&node| time(node).unwrap_or((u64::MAX, true)));
+            let is_first = |&node: &NodeId| {
+                self.topology.badge_once_of(node).is_none_or(|badge| badges.insert(badge))
+                    && names.insert(self.node_name(node))
+            };
+            let best = BTreeSet::from_iter(best.into_iter().filter(is_first));
+            nodes.retain(|node| best.contains(node));
+        }
+        nodes.into_iter().map(row).collect()
     }
 
     /// A receiver's first word on a batch stands: after a restart it may get the batch again.
@@ -294,18 +321,20 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
             while let Some(label) = reader.next_label()? {
                 if let Label::Marks(stream, seqs) = label
                     && is_wanted(stream, &seqs)
-                    && let Some(Block::Marks(marks)) = reader.block()?
+                    && let Some(Block::Marks(marks, doubtful)) = reader.block()?
                 {
                     let (mut steps, times) = (Steps::default(), times.entry(stream).or_default());
+                    let mut places = 0..;
                     for (node, marks) in marks {
                         for mark in marks
                             .into_iter()
-                            .map(|step| steps.take(step))
+                            .zip(&mut places)
+                            .map(|(step, at)| steps.take(step, doubtful.contains(&at)))
                             .filter(|it| is_wanted(stream, &it.seqs))
                         {
                             let times = times.entry(node).or_default();
                             times.extend(Vec::from_iter(
-                                times.gaps(&mark.seqs).map(|new| (new, mark.wall_ms)),
+                                times.gaps(&mark.seqs).map(|new| (new, (mark.wall_ms, mark.maybe_earlier))),
                             ));
                         }
                     }

@@ -4,13 +4,13 @@
 //! over a block without reading it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom},
     ops::Range,
 };
 
 use bytes::Bytes;
-use rankcast_topology::{NodeId, StreamId};
+use rankcast_topology::{NodeId, StreamId, or_default_at_end};
 use rankcast_wire::{Seq, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -27,7 +27,7 @@ const CHECKSUM_BYTES: usize = 4;
 pub enum Label {
     /// An [`Opening`].
     Opening,
-    /// Commits of these numbers, at these wall times.
+    /// Commits of these numbers, at these wall times. With no numbers, it says that the log was restarted at that one.
     Commits(StreamId, Range<Seq>, Range<u64>),
     /// Marks within these numbers.
     Marks(StreamId, Range<Seq>),
@@ -40,8 +40,8 @@ pub enum Block {
     Opening(Opening),
     /// Each an encoded [`Commit`](crate::message::Commit).
     Commits(Vec<Bytes>),
-    /// The marks of many receivers.
-    Marks(Vec<(NodeId, Vec<Step>)>),
+    /// The marks of many receivers, and the places among them all of those that are in doubt.
+    Marks(Vec<(NodeId, Vec<Step>)>, #[serde(deserialize_with = "or_default_at_end")] BTreeSet<usize>),
 }
 
 /// What ids stand for, which a later topology may not say.
@@ -53,6 +53,12 @@ pub struct Opening {
     pub streams: BTreeMap<StreamId, String>,
     /// Earlier blocks have marks only below these numbers.
     pub marked: BTreeMap<StreamId, Seq>,
+    /// The receivers, each with its streams if it does not take all. Release 0.5.0 lists none.
+    #[serde(deserialize_with = "or_default_at_end")]
+    pub takes: BTreeMap<NodeId, Option<Vec<StreamId>>>,
+    /// By when the monitor had this topology, in Unix microseconds.
+    #[serde(deserialize_with = "or_default_at_end")]
+    pub since: u64,
 }
 
 /// A mark, as its difference from the one before in its block: in its first number, its length, and in its time.
@@ -64,14 +70,14 @@ pub struct Step(i64, u64, i64);
 pub(crate) struct Steps(Seq, u64);
 
 impl Steps {
-    pub fn step_to(&mut self, Mark { seqs, wall_ms }: &Mark) -> Step {
+    pub fn step_to(&mut self, Mark { seqs, wall_ms, .. }: &Mark) -> Step {
         let Self(first, wall) = std::mem::replace(self, Self(seqs.start, *wall_ms));
         Step(seqs.start.wrapping_sub(first) as i64, seqs.end - seqs.start, wall_ms.wrapping_sub(wall) as i64)
     }
 
-    pub fn take(&mut self, Step(first, len, wall): Step) -> Mark {
+    pub fn take(&mut self, Step(first, len, wall): Step, maybe_earlier: bool) -> Mark {
         *self = Self(self.0.wrapping_add_signed(first), self.1.wrapping_add_signed(wall));
-        Mark { seqs: self.0..self.0.saturating_add(len), wall_ms: self.1 }
+        Mark { seqs: self.0..self.0.saturating_add(len), wall_ms: self.1, maybe_earlier }
     }
 }
 

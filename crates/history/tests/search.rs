@@ -28,7 +28,8 @@ fn history(commits: impl IntoIterator<Item = (Range<Seq>, u64)>) -> File {
             Commit { first: seqs.start, source: NodeId(0), wall, batches: seqs.clone().map(entry).collect() };
         let label = Label::Commits(STREAM, seqs.clone(), wall..wall + 1);
         file.write_all(&segment::write(&label, &Block::Commits(vec![encode(&commit)]))).unwrap();
-        file.write_all(&segment::write(&Label::Marks(STREAM, seqs), &Block::Marks(Vec::new()))).unwrap();
+        file.write_all(&segment::write(&Label::Marks(STREAM, seqs), &Block::Marks(Vec::new(), [].into())))
+            .unwrap();
     }
     file
 }

@@ -11,7 +11,8 @@ use futures_util::{StreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, batch_record, history_reach};
 use rankcast_history::{Had, Record, Wanted, segment::PREFIX};
 use rankcast_node::{Handle, folder::DATA};
-use rankcast_topology::{Format, Role, StreamId};
+use rankcast_protocol::status::State;
+use rankcast_topology::{Format, Role, Stream, StreamId, majority_of};
 use rankcast_wire::Seq;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -76,25 +77,23 @@ pub fn audit(
         .boxed()
 }
 
-/// The number after each stream's newest, as each of its sources and keepers has just told it.
+/// The number after each stream's newest, if its writer or most of its keepers have just told that. No other node can know.
 async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
     let status: rankcast_protocol::status::Status = serde_json::from_str(&crate::calls::status(node).await?)
         .map_err(|error| Status::internal(error.to_string()))?;
-    let (mesh, standings) = (
-        node.mesh(),
-        status
+    let mesh = node.mesh();
+    let end = |(&id, stream): (_, &Stream)| {
+        let heard = status
             .nodes
             .iter()
-            .filter(|node| {
-                node.heard_ms_ago.is_some()
-                    && !node.unheard
-                    && matches!(node.role, Role::Source | Role::Keeper)
-            })
-            .flat_map(|node| &node.streams),
-    );
-    Ok(standings
-        .filter_map(|(name, it)| Some((mesh.stream_named(name)?, it.newest.saturating_add(1))))
-        .collect())
+            .filter(|node| !node.unheard && matches!(node.role, Role::Source | Role::Keeper));
+        let standings = heard.filter_map(|node| Some((node.role, node.streams.get(&stream.name)?)));
+        let live =
+            |role| standings.clone().filter(|(own, it)| *own == role && it.state == State::Live).count();
+        let is_known = live(Role::Source) > 0 || live(Role::Keeper) >= majority_of(stream.keepers.len());
+        Some((id, standings.map(|(_, it)| it.newest.saturating_add(1)).max().filter(|_| is_known)?))
+    };
+    Ok(mesh.streams.iter().filter_map(end).collect())
 }
 
 /// Hands over records for as long as `take` says so.
@@ -167,10 +166,11 @@ fn segments(node: &Handle) -> io::Result<Vec<File>> {
 fn write(
     Record { stream, seq, publisher, request, bytes, hash, source, committed, receivers }: Record,
 ) -> proto::BatchRecord {
-    let receiver = |Had { receiver, is_addressee, wall }| batch_record::Receiver {
+    let receiver = |Had { receiver, is_addressee, wall, maybe_earlier }| batch_record::Receiver {
         name: receiver,
         addressed: is_addressee,
         received_us: wall,
+        maybe_earlier,
     };
     let (hash, receivers) = (hash.0.to_vec().into(), receivers.into_iter().map(receiver).collect());
     proto::BatchRecord {

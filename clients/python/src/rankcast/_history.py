@@ -7,7 +7,8 @@ from typing import TypeAlias
 from . import _native
 from ._waiting import wait
 
-RawRecord: TypeAlias = tuple[str, int, str, int, int, bytes, str, int, list[tuple[str, bool, int | None]]]
+RawReceiver: TypeAlias = tuple[str, bool, int | None, bool]
+RawRecord: TypeAlias = tuple[str, int, str, int, int, bytes, str, int, list[RawReceiver]]
 RawReach: TypeAlias = tuple[int | None, list[tuple[str, int, int]], bool, list[tuple[str, int]]]
 
 
@@ -26,6 +27,8 @@ class BatchRecord:
     received: dict[str, float | None]
     """By receiver. It is None for one that has not been heard to have the batch."""
     addressees: frozenset[str]
+    maybe_earlier: frozenset[str] = frozenset()
+    """The receivers that may also have had the batch before a restart, and lost that time."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,10 +61,10 @@ class Audit:
 
 
 def to_record(raw: RawRecord) -> BatchRecord:
-    received = {name: _seconds(micros) for name, _, micros in raw[8]}
-    return BatchRecord(
-        *raw[:7], raw[7] / 1e6, received, frozenset(name for name, is_for, _ in raw[8] if is_for)
-    )
+    received = {name: _seconds(micros) for name, _, micros, _ in raw[8]}
+    addressees = frozenset(name for name, is_for, _, _ in raw[8] if is_for)
+    doubtful = frozenset(name for name, _, _, maybe_earlier in raw[8] if maybe_earlier)
+    return BatchRecord(*raw[:7], raw[7] / 1e6, received, addressees, doubtful)
 
 
 def to_reach(raw: RawReach) -> Reach:

@@ -13,10 +13,7 @@ use super::{
     asker::{Ended, Job, Task},
     store::{Bookmark, Bookmarks},
 };
-use crate::{
-    message::{Answer, Cursor, HOLD, Question},
-    witness::READS_A_SECOND,
-};
+use crate::message::{Answer, Cursor, HOLD, Question};
 
 /// The least time between two questions of one job, unless an answer was full.
 const PERIOD: Duration = Duration::from_millis(200);
@@ -170,8 +167,8 @@ impl Agenda {
         stream.barren.extend((barren > 0 && !is_finished).then_some((task, barren)));
         let pause = match task {
             Task::Marks(_) => PERIOD * (1 << barren.min(SLOWINGS)),
-            Task::Follow(_) if ended.is_full => Duration::ZERO,
-            Task::Backfill if is_news => Duration::from_secs(1) / READS_A_SECOND,
+            _ if ended.is_full => Duration::ZERO,
+            Task::Backfill if is_news => PERIOD / 4,
             Task::Follow(_) => PERIOD,
             Task::Backfill => (PERIOD * barren).min(HOLD),
         };

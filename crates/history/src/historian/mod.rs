@@ -69,8 +69,12 @@ impl Historian {
             (
                 Task::Marks(receiver),
                 Question::Marks { below, .. },
-                Some(Answer::Marks { mut marks, digits, .. }),
+                Some(Answer::Marks { mut marks, digits, doubtful, .. }),
             ) => {
+                marks
+                    .iter_mut()
+                    .enumerate()
+                    .for_each(|(at, mark)| mark.maybe_earlier = doubtful.contains(&at));
                 let mut digits = digits.into_iter();
                 marks.retain(|mark| {
                     !digits.next().flatten().is_some_and(|it| open.recorded.contradicts(stream, mark, it))
@@ -82,8 +86,9 @@ impl Historian {
                 marks.truncate(MARKS_IN_AN_ANSWER);
                 open.store.marks(stream, receiver, marks, out.now);
             }
-            (_, Question::Commits(_), Some(Answer::Commits { commits, .. })) => {
+            (_, Question::Commits(_), Some(Answer::Commits { commits, restarts, .. })) => {
                 open.recorded.note(stream, &commits);
+                open.store.restarts(&self.me, stream, &restarts, out);
                 open.store.commits(&self.me, stream, commits, out)
             }
             _ => {}

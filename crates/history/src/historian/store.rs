@@ -1,7 +1,7 @@
 //! Writing the history: segments within a size, and a bookmark that is never ahead of them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use rankcast_wire::{Identity, Outbox, Seq, Time, decode, disk::Op, earliest, enc
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    message::{Commit, Cursor, Mark},
+    message::{Commit, Cursor, Mark, doubtful},
     segment::{self, Block, Label, Opening, PREFIX, Steps},
 };
 
@@ -55,6 +55,8 @@ pub(super) struct Store {
     segments: VecDeque<(String, u64)>,
     /// The topology version that the last segment has an opening for, if this run began it.
     opened: Option<u64>,
+    /// The restarts of logs that the last segment records.
+    restarts: BTreeSet<(StreamId, Seq)>,
     marked: BTreeMap<StreamId, Seq>,
     marks: BTreeMap<StreamId, Vec<(NodeId, Vec<Mark>)>>,
     marks_due: Option<Time>,
@@ -69,11 +71,11 @@ pub(super) struct Store {
 impl Store {
     pub fn new(segments: Vec<(String, u64)>, bookmarks: &Bookmarks) -> Self {
         let marked = bookmarks.iter().map(|(&stream, bookmark)| (stream, bookmark.marked)).collect();
-        Self {
-            segments: segments.into_iter().filter(|(name, _)| number(name).is_some()).collect(),
-            marked,
-            ..Self::default()
-        }
+        let mut segments =
+            VecDeque::from_iter(segments.into_iter().filter(|(name, _)| number(name).is_some()));
+        // A full disk makes a file and takes none of its bytes. The next try uses the same one.
+        segments.pop_back_if(|(_, len)| *len == 0);
+        Self { segments, marked, ..Self::default() }
     }
 
     pub fn has_room(&self) -> bool {
@@ -93,6 +95,19 @@ impl Store {
         }
     }
 
+    /// Records that a log was restarted at these numbers, and so had used all of their eras' earlier ones.
+    pub fn restarts(&mut self, me: &Identity, stream: StreamId, restarts: &[Seq], out: &mut Outbox) {
+        for &seq in restarts {
+            if self.restarts.insert((stream, seq)) {
+                self.append(
+                    me,
+                    segment::write(&Label::Commits(stream, seq..seq, 0..0), &Block::Commits(Vec::new())),
+                    out,
+                );
+            }
+        }
+    }
+
     pub fn marks(&mut self, stream: StreamId, receiver: NodeId, marks: Vec<Mark>, now: Time) {
         if !marks.is_empty() {
             self.marks.entry(stream).or_default().push((receiver, marks));
@@ -102,6 +117,10 @@ impl Store {
 
     /// Does what is due.
     pub fn pump(&mut self, me: &Identity, bookmarks: impl FnOnce() -> Bookmarks, out: &mut Outbox) {
+        // A version's receivers are recorded at once, as its batches may only be once another has replaced it.
+        if self.opened != Some(me.mesh.version) {
+            self.append(me, Bytes::new(), out);
+        }
         let syncs = self.syncing.is_none() && self.sync_due.is_some_and(|due| due <= out.now);
         if self.marks_due.take_if(|due| syncs || *due <= out.now).is_some() {
             std::mem::take(&mut self.marks)
@@ -131,12 +150,13 @@ impl Store {
         let Some(seqs) = span(marks.iter().flat_map(|(_, marks)| marks).map(|mark| mark.seqs.clone())) else {
             return;
         };
+        let doubtful = doubtful(marks.iter().flat_map(|(_, marks)| marks));
         let (mut steps, end) = (Steps::default(), seqs.end);
         let block = marks
             .iter()
             .map(|(node, marks)| (*node, marks.iter().map(|mark| steps.step_to(mark)).collect()))
             .collect();
-        self.append(me, segment::write(&Label::Marks(stream, seqs), &Block::Marks(block)), out);
+        self.append(me, segment::write(&Label::Marks(stream, seqs), &Block::Marks(block, doubtful)), out);
         self.marked.entry(stream).and_modify(|marked| *marked = end.max(*marked)).or_insert(end);
     }
 
@@ -146,6 +166,7 @@ impl Store {
             self.segments.back().filter(|(_, len)| self.opened.is_some() && *len >= size / SEGMENTS)
         {
             self.opened = None;
+            self.restarts.clear();
             self.start(token::WRITE, Op::Sync { file: file.clone() }, out);
         }
         if self.opened.is_none() {
@@ -153,7 +174,8 @@ impl Store {
             self.segments.push_back((format!("{PREFIX}{:010}", u64::from(last) + 1), 0));
         }
         let is_new = self.opened.replace(me.mesh.version) != Some(me.mesh.version);
-        let parts = Vec::from_iter(is_new.then(|| self.opening(&me.mesh)).into_iter().chain([block]));
+        let parts =
+            Vec::from_iter(is_new.then(|| self.opening(&me.mesh, out.wall)).into_iter().chain([block]));
         let (file, len) = self.segments.back_mut().expect("one has been begun");
         *len += parts.iter().map(|part| part.len() as u64).sum::<u64>();
         let (file, mut total) =
@@ -168,12 +190,15 @@ impl Store {
         self.sync_due.get_or_insert(out.now + SYNC);
     }
 
-    fn opening(&self, mesh: &Mesh) -> Bytes {
+    fn opening(&self, mesh: &Mesh, since: u64) -> Bytes {
         let nodes = mesh.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Source | Role::Receiver));
+        let receivers = nodes.clone().filter(|(_, node)| node.role == Role::Receiver);
         let opening = Opening {
             nodes: nodes.map(|(&id, node)| (id, node.name.clone())).collect(),
             streams: mesh.streams.iter().map(|(&id, stream)| (id, stream.name.clone())).collect(),
             marked: self.marked.clone(),
+            takes: receivers.map(|(&id, node)| (id, node.takes.clone())).collect(),
+            since,
         };
         segment::write(&Label::Opening, &Block::Opening(opening))
     }
@@ -234,7 +259,12 @@ mod tests {
             (Store::default(), &mut Outbox::new(Lane::Mesh), BTreeMap::<_, Vec<u8>>::new());
         for seq in 1..=30_000_u64 {
             // Records lag marks, as they do when keepers supply them.
-            store.write_marks(&me, stream, &[(x, vec![Mark { seqs: seq..seq + 1, wall_ms: seq }])], out);
+            store.write_marks(
+                &me,
+                stream,
+                &[(x, vec![Mark { seqs: seq..seq + 1, wall_ms: seq, maybe_earlier: false }])],
+                out,
+            );
             let entry = Entry {
                 publisher: Some("p".into()),
                 request: 1,

@@ -1,78 +1,130 @@
 //! A keeper's answers, for batches whose source has died or forgotten them.
 
-use std::ops::Range;
+use std::{collections::VecDeque, ops::Range};
 
-use rankcast_topology::NodeId;
+use rangemap::RangeSet;
+use rankcast_topology::{NodeId, StreamId, Topology};
 use rankcast_wire::{Budget, Extent, Flight, Seq, Time};
 
 use super::{Commits, NOTHING};
-use crate::message::{Answer, Ask, Question};
+use crate::message::{Answer, Ask, MOST_ROOM, Question, restarts};
 
-/// A read takes about a megabyte, so history gets a fifth of what a full stream writes.
-pub(crate) const READS_A_SECOND: u32 = 20;
+/// About what one read of the log takes.
+const READ_BYTES: f64 = 1e6;
+/// What a log holds beside each batch, at most.
+const BYTES_BESIDE: f64 = 700.0;
+/// The least reads a second.
+const LEAST_READS: f64 = 20.0;
+/// Expiry moves as fast as a source admits batches, at 1.2 times the declared rate. Reading must stay ahead of it, also
+/// where flights fill only half of a read.
+const SPEED: f64 = 2.5;
+/// One for each monitor that is catching up.
+const MAX_SCANS: usize = 4;
 
-/// Reads the log for monitors.
+/// Reads the log for monitors, ahead of their questions, so that their distance does not set the pace.
 pub struct Backfill {
-    read: Read,
+    stream: StreamId,
+    /// The one that was asked about last comes last.
+    scans: VecDeque<Scan>,
+    /// The first number of the read that is under way.
+    reading: Option<Seq>,
     reads: Budget,
 }
 
-enum Read {
-    None,
-    Wanted(Range<Seq>),
-    /// With the first number asked for.
-    Begun(Seq),
-    Done(Seq, Commits),
-}
-
-impl Default for Backfill {
-    fn default() -> Self {
-        Self { read: Read::None, reads: Budget::new(READS_A_SECOND.into(), READS_A_SECOND.into()) }
-    }
+/// A stretch of the log that is being read.
+struct Scan {
+    /// The numbers that `commits` holds.
+    read: Range<Seq>,
+    end: Seq,
+    commits: Commits,
+    /// Whether this keeper could not read the next.
+    is_stuck: bool,
 }
 
 impl Backfill {
-    /// The answer, unless it needs a read first.
-    pub fn answer(&mut self, ask: &Ask, log: Option<Extent>, now: Time) -> Option<Answer> {
+    /// A keeper's for one stream.
+    pub fn new(topology: &Topology, stream: StreamId) -> Self {
+        Self { stream, scans: VecDeque::new(), reading: None, reads: budget(topology, stream) }
+    }
+
+    /// Moves to a newer topology.
+    pub fn set_mesh(&mut self, topology: &Topology) {
+        self.reads = budget(topology, self.stream);
+    }
+
+    /// The answer, unless it needs a read first. No keeper has the batches that are `lost`.
+    pub fn answer(&mut self, ask: &Ask, log: Option<Extent>, lost: &[Range<Seq>]) -> Option<Answer> {
         let (Question::Commits(seqs), Some(log)) = (&ask.question, log) else { return Some(NOTHING) };
-        let past_void = |seq, void: &Range<Seq>| if void.contains(&seq) { void.end } else { seq };
-        let held = log.voids.iter().fold(seqs.start.max(log.oldest), past_void)..seqs.end.min(log.next);
-        if held.is_empty() {
-            return Some(Answer::Commits { covers: seqs.start..held.start, commits: Vec::new() });
+        let absent = RangeSet::from_iter(log.voids.iter().chain(lost).filter(|run| !run.is_empty()).cloned());
+        let first = seqs.start.max(log.oldest);
+        let held = absent.get(&first).map_or(first, |run| run.end)..seqs.end.min(log.next);
+        let answer = |end, commits| {
+            Some(Answer::Commits { covers: seqs.start..end, commits, restarts: restarts(&log) })
+        };
+        let Some(held) = absent.gaps(&held).next().filter(|_| !held.is_empty()) else {
+            return answer(held.start, Vec::new());
+        };
+
+        let begun =
+            self.scans.iter().position(|scan| (scan.read.start..=scan.read.end).contains(&held.start));
+        let new = Scan { read: held.start..held.start, end: 0, commits: Commits::default(), is_stuck: false };
+        let mut scan = begun.and_then(|at| self.scans.remove(at)).unwrap_or(new);
+        (scan.read.start, scan.end) = (held.start, held.end);
+        scan.commits.drop_below(held.start);
+        let read = scan.commits.read(&held, ask.room);
+        if read.is_none() && scan.is_stuck {
+            return Some(NOTHING);
         }
-        match &self.read {
-            Read::Wanted(_) | Read::Begun(_) => None,
-            Read::Done(first, commits) if *first == held.start => {
-                let read = commits.read(&held, ask.room).filter(|(covers, _)| covers.contains(first));
-                self.read = Read::None;
-                Some(read.map_or(NOTHING, |(covers, commits)| Answer::Commits {
-                    covers: seqs.start..covers.end,
-                    commits,
-                }))
-            }
-            _ if self.reads.take(now, 1) => {
-                self.read = Read::Wanted(held);
-                None
-            }
-            _ => Some(NOTHING),
-        }
+        self.scans.push_back(scan);
+        self.scans.drain(..self.scans.len().saturating_sub(MAX_SCANS));
+        read.and_then(|(covers, commits)| answer(covers.end, commits))
     }
 
     /// The numbers to read from the log. Each read must be answered with [`Self::read_done`].
-    pub fn next_read(&mut self) -> Option<Range<Seq>> {
-        let Read::Wanted(seqs) = &self.read else { return None };
-        let seqs = seqs.clone();
-        self.read = Read::Begun(seqs.start);
-        Some(seqs)
+    pub fn next_read(&mut self, now: Time) -> Option<Range<Seq>> {
+        let goes_on =
+            |scan: &&Scan| scan.read.end < scan.end && !scan.is_stuck && scan.commits.bytes() < MOST_ROOM;
+        let scan = self.scans.iter().filter(goes_on).min_by_key(|scan| scan.commits.bytes())?;
+        (self.reading.is_none() && self.reads.take(now, 1))
+            .then(|| *self.reading.insert(scan.read.end)..scan.end)
     }
 
     /// Takes the result of a read, and the source that committed each flight. Another may have signed it since.
     pub fn read_done(&mut self, flights: &[Flight], sources: impl IntoIterator<Item = NodeId>) {
-        let (&Read::Begun(first), mut commits) = (&self.read, Commits::default()) else { return };
-        flights
-            .iter()
-            .zip(sources)
-            .for_each(|(flight, source)| commits.push(flight, source, flight.header().wall));
-        self.read = Read::Done(first, commits);
+        let first = self.reading.take();
+        let is_for =
+            |scan: &&mut Scan| Some(scan.read.end) == first && scan.read.end < scan.end && !scan.is_stuck;
+        let Some(scan) = self.scans.iter_mut().find(is_for) else { return };
+        for (flight, source) in flights.iter().zip(sources) {
+            if flight.header().seqs().contains(&scan.read.end) {
+                scan.commits.push(flight, source, flight.header().wall);
+                scan.read.end = flight.header().seqs().end;
+            }
+        }
+        scan.is_stuck = Some(scan.read.end) == first;
+    }
+}
+
+fn budget(topology: &Topology, stream: StreamId) -> Budget {
+    let declared = topology
+        .streams
+        .get(&stream)
+        .map(|it| f64::from(it.rate) * (f64::from(it.batch_bytes) + BYTES_BESIDE));
+    let reads = LEAST_READS.max(SPEED * declared.unwrap_or_default() / READ_BYTES);
+    Budget::new(reads, reads as u64 / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    #[test]
+    fn batches_that_no_keeper_has_hold_up_no_later_ones() {
+        let mut backfill = Backfill::new(&Sample::new().stream("s", &["r"]).mesh(), StreamId(0));
+        let ask = Ask { id: 0, room: 4096, is_patient: false, question: Question::Commits(10..30) };
+        backfill.answer(&ask, Some(Extent { oldest: 1, next: 40, voids: Vec::new() }), &[10..12, 20..21]);
+        assert_eq!(backfill.next_read(Time(0)), Some(12..20));
     }
 }

@@ -4,10 +4,10 @@ use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Batch, Content, Flight, Seq, batch_hash, encode};
+use rankcast_wire::{Batch, Content, Extent, Flight, Seq, batch_hash, encode};
 
 use super::NOTHING;
-use crate::message::{Answer, Ask, Commit, Entry, Question};
+use crate::message::{Answer, Ask, Commit, Entry, Question, restarts};
 
 /// A minute of a full stream. A monitor that is away for longer has the keepers read the log.
 const KEPT_BYTES: usize = 6 << 20;
@@ -54,16 +54,23 @@ impl Commits {
         }
     }
 
-    /// A source's answer, unless the question had better wait. `next` is the log's end, if the source is the writer.
-    pub fn answer(&self, ask: &Ask, next: Option<Seq>) -> Option<Answer> {
+    /// A source's answer, unless the question had better wait. It knows the `log` if it is the writer.
+    pub fn answer(&self, ask: &Ask, log: Option<Extent>) -> Option<Answer> {
         let Question::Commits(seqs) = &ask.question else { return Some(NOTHING) };
-        match (self.read(seqs, ask.room), next) {
-            (Some((covers, commits)), _) => Some(Answer::Commits { covers, commits }),
-            (None, Some(next)) => {
-                (next > seqs.start).then(|| Answer::Commits { covers: next..next, commits: Vec::new() })
-            }
-            (None, None) => None,
+        let next = log.as_ref().map(|log| log.next).filter(|&next| next > seqs.start);
+        let (covers, commits) = self.read(seqs, ask.room).or(next.map(|next| (next..next, Vec::new())))?;
+        Some(Answer::Commits { covers, commits, restarts: log.as_ref().map(restarts).unwrap_or_default() })
+    }
+
+    /// Forgets those that end before `seq`.
+    pub(super) fn drop_below(&mut self, seq: Seq) {
+        while let Some((_, oldest)) = self.commits.pop_front_if(|(held, _)| held.end <= seq) {
+            self.bytes -= oldest.len();
         }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The first consecutive commits that it has of these numbers.

@@ -6,17 +6,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use rangemap::RangeSet;
+use rangemap::RangeMap;
 use rankcast_topology::take_decoded;
-use rankcast_wire::{Budget, Identity, Seq, Time, encode};
+use rankcast_wire::{Budget, Identity, Outbox, Seq, Time, encode};
 
 use super::NOTHING;
-use crate::message::{Answer, Ask, Digits, LEAST_ROOM, Mark, Question};
+use crate::message::{Answer, Ask, Digits, LEAST_ROOM, Mark, Question, doubtful};
 
 /// Each batch has its own time, unless more than so many moments come in a second, and at once. Batches then share the
 /// time of the last among them, which is up to 0.1 s late.
 const MOMENTS: (f64, u64) = (10.0, 32);
-/// A quarter of an hour of a busy stream, in 200 KB.
+/// A quarter of an hour of a busy stream, in 300 KB.
 const KEPT: usize = 8192;
 /// What the least room holds.
 pub(crate) const MARKS_IN_AN_ANSWER: usize = LEAST_ROOM / 20;
@@ -31,12 +31,15 @@ pub struct Marks {
     new_digits: BTreeMap<Seq, Digits>,
     /// How many came before those.
     dropped: u64,
-    /// The batches that have no mark yet, and when the last came.
-    unmarked: (RangeSet<Seq>, u64),
+    /// The batches that have no mark yet, each with [`Mark::maybe_earlier`], and when the last came.
+    unmarked: (RangeMap<Seq, bool>, u64),
     moments: Budget,
-    /// What has been pushed since the last record, with the wall clock.
-    unrecorded: Vec<(Range<Seq>, u64)>,
+    /// What has been pushed since the last record.
+    unrecorded: Vec<Arrival>,
 }
+
+/// Some batches, the wall clock, and [`Mark::maybe_earlier`].
+type Arrival = (Range<Seq>, u64, bool);
 
 impl Marks {
     /// None yet.
@@ -55,11 +58,14 @@ impl Marks {
         }
     }
 
-    /// Notes batches that the receiver has verified for the first time, with the digits of the last.
-    pub fn push(&mut self, seqs: Range<Seq>, digits: Digits, now: Time, wall: u64) {
-        let joined = self.unrecorded.pop_if(|(last, at)| (last.end, *at) == (seqs.start, wall));
-        self.unrecorded.push((joined.map_or(seqs.start, |(last, _)| last.start)..seqs.end, wall));
-        self.add(seqs.clone(), now, wall);
+    /// Notes batches that the receiver has verified for the first time that it knows of, with the digits of the last.
+    /// The log had reached `end_at_start` when this run began.
+    pub fn push(&mut self, seqs: Range<Seq>, digits: Digits, end_at_start: Seq, out: &Outbox) {
+        let (wall, maybe_earlier) = (out.wall, seqs.start < end_at_start);
+        let joined =
+            self.unrecorded.pop_if(|last| (last.0.end, last.1, last.2) == (seqs.start, wall, maybe_earlier));
+        self.unrecorded.push((joined.map_or(seqs.start, |last| last.0.start)..seqs.end, wall, maybe_earlier));
+        self.add((seqs.clone(), wall, maybe_earlier), out.now);
         self.new_digits.insert(seqs.end, digits);
     }
 
@@ -73,35 +79,35 @@ impl Marks {
     pub fn restore(&mut self, mut records: &[u8]) {
         // It stands in for the monotonic clock, so it rises even where the wall clock was set back.
         let mut elapsed = 0_u64;
-        while let Some(((seqs, wall), rest)) = take_decoded::<(Range<Seq>, u64)>(records)
+        while let Some(((seqs, wall, maybe_earlier), rest)) = take_decoded::<Arrival>(records)
             && !seqs.is_empty()
         {
             elapsed =
                 elapsed.saturating_add(wall.div_ceil(1000).abs_diff(self.unmarked.1).saturating_mul(1000));
-            self.add(seqs, Time(elapsed), wall);
+            self.add((seqs, wall, maybe_earlier), Time(elapsed));
             records = rest;
         }
         self.mark();
         self.moments = Budget::new(MOMENTS.0, MOMENTS.1);
     }
 
-    fn add(&mut self, seqs: Range<Seq>, now: Time, wall: u64) {
+    fn add(&mut self, (seqs, wall, maybe_earlier): Arrival, now: Time) {
         let wall_ms = wall.div_ceil(1000);
         if wall_ms != self.unmarked.1 && self.moments.take(now, 1) {
             self.mark();
         }
-        self.unmarked.0.insert(seqs);
+        self.unmarked.0.insert(seqs, maybe_earlier);
         self.unmarked.1 = wall_ms;
     }
 
     fn mark(&mut self) {
         let (unmarked, wall_ms) = (std::mem::take(&mut self.unmarked.0), self.unmarked.1);
-        for seqs in unmarked {
+        for (seqs, maybe_earlier) in unmarked {
             let is_full = self.marks.len() == KEPT;
             self.dropped += self.marks.drain(..usize::from(is_full)).count() as u64;
             self.digits.drain(..usize::from(is_full));
             self.digits.push_back(self.new_digits.get(&seqs.end).copied());
-            self.marks.push_back(Mark { seqs, wall_ms });
+            self.marks.push_back(Mark { seqs, wall_ms, maybe_earlier });
         }
         self.new_digits.clear();
     }
@@ -124,6 +130,7 @@ impl Marks {
         Answer::Marks {
             marks: self.marks.range(told..end).cloned().collect(),
             digits: self.digits.range(told..end).copied().collect(),
+            doubtful: doubtful(self.marks.range(told..end)),
             cursor: (self.run, self.dropped + end as u64),
             is_final: first_missing >= below && self.marks.range(end..).all(|mark| mark.seqs.start >= below),
         }

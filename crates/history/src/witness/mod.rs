@@ -7,7 +7,6 @@ mod marks;
 use std::collections::BTreeMap;
 
 pub use backfill::Backfill;
-pub(crate) use backfill::READS_A_SECOND;
 pub use commits::Commits;
 pub(crate) use marks::MARKS_IN_AN_ANSWER;
 pub use marks::Marks;
@@ -101,4 +100,4 @@ impl Post for Desk {
     }
 }
 
-const NOTHING: Answer = Answer::Commits { covers: 0..0, commits: Vec::new() };
+const NOTHING: Answer = Answer::Commits { covers: 0..0, commits: Vec::new(), restarts: Vec::new() };

@@ -35,6 +35,11 @@ impl Receiver {
         }
     }
 
+    /// No earlier run of this receiver can have had a batch from this number on.
+    pub fn end_at_start(&self) -> Seq {
+        self.end_at_start.unwrap_or(Seq::MAX)
+    }
+
     /// How long a message lately takes to the log and back.
     pub fn round_trip(&self) -> Duration {
         self.heads.round_trip().unwrap_or_else(|| 2 * self.routes.distance())

@@ -24,7 +24,7 @@ impl Keeper {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
             log: rankcast_log::Keeper::new(me, stream),
-            backfill: Default::default(),
+            backfill: rankcast_history::Backfill::new(&me.mesh, stream),
             order: rankcast_order::Keeper::new(me, stream),
             bulletin: Bulletin::new(stream),
         }
@@ -41,7 +41,7 @@ impl Keeper {
     }
 
     pub(super) fn read_for_backfill(&mut self, out: &mut Outbox) {
-        let served = self.backfill.next_read().and_then(|seqs| self.log.read(BACKFILL, seqs, out));
+        let served = self.backfill.next_read(out.now).and_then(|seqs| self.log.read(BACKFILL, seqs, out));
         self.served(served, out);
     }
 }
@@ -68,6 +68,7 @@ impl Machine for Keeper {
                 self.order.set_key(*key);
             }
             Input::Topology(mesh) => {
+                self.backfill.set_mesh(&mesh);
                 self.log.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
             }

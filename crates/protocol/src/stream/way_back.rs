@@ -107,7 +107,7 @@ impl Host for Source {
         }
         let has_expired = |seq| self.writer.extent().is_some_and(|log| seq < log.oldest);
         tally.pump(has_expired, |seq, out| self.order.look_up(seq, out), out);
-        desk.pump(|ask| commits.answer(ask, self.writer.extent().map(|log| log.next)), out);
+        desk.pump(|ask| commits.answer(ask, self.writer.extent()), out);
     }
 }
 
@@ -131,7 +131,7 @@ impl Host for Receiver {
             .drain(..)
             .filter_map(|(arrival, digits)| Some((responder.arrived(arrival)?, digits)));
         new.filter(|_| desk.is_watched())
-            .for_each(|(seqs, digits)| marks.push(seqs, digits, out.now, out.wall));
+            .for_each(|(seqs, digits)| marks.push(seqs, digits, self.order.end_at_start(), out));
         let order = &mut self.order;
         responder.follow(order.handed());
         let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
@@ -154,8 +154,7 @@ impl Host for Keeper {
 
     fn pump(&mut self, (forwarder, desk, ()): &mut Parts<Self>, out: &mut Outbox) {
         forwarder.pump(out);
-        let now = out.now;
-        desk.pump(|ask| self.backfill.answer(ask, self.log.extent(), now), out);
+        desk.pump(|ask| self.backfill.answer(ask, self.log.extent(), &self.log.lost()), out);
         self.read_for_backfill(out);
     }
 }

@@ -13,7 +13,7 @@ use rankcast_client::proto::BatchRecord;
 use super::trace::{describe, time, to_json};
 use crate::{block_on, blocking::Blocking, connect::NodeArgs};
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "stream",
     "seq",
     "publisher",
@@ -25,6 +25,7 @@ const COLUMNS: [&str; 11] = [
     "receiver",
     "addressed",
     "received",
+    "maybe_earlier",
 ];
 
 #[derive(clap::Args)]
@@ -144,7 +145,7 @@ fn write_rows(record: &BatchRecord, table: &mut csv::Writer<impl Write>) -> csv:
         &time(*committed_us),
     ];
     if receivers.is_empty() {
-        table.write_record(batch.iter().chain(&[""; 3]))?;
+        table.write_record(batch.iter().chain(&[""; 4]))?;
     }
     receivers.iter().try_for_each(|it| {
         let received = it.received_us.map(time).unwrap_or_default();
@@ -152,6 +153,7 @@ fn write_rows(record: &BatchRecord, table: &mut csv::Writer<impl Write>) -> csv:
             &*as_text(&it.name),
             if it.addressed { "yes" } else { "no" },
             &received,
+            if it.maybe_earlier { "yes" } else { "no" },
         ]))
     })
 }

@@ -49,8 +49,9 @@ pub fn run(Args { monitor, batch: (stream, seq), json }: Args) -> Result<()> {
         let when = receiver.received_us.map_or("not received, as far as the monitor has heard".into(), time);
         writeln!(
             out,
-            "  {:width$}  {when}{}",
+            "  {:width$}  {when}{}{}",
             receiver.name,
+            if receiver.maybe_earlier { ", and perhaps before it restarted" } else { "" },
             if receiver.addressed { "" } else { " (passes it)" }
         )?;
     }
@@ -65,9 +66,14 @@ pub fn describe(reach: &HistoryReach) -> String {
 }
 
 pub fn to_json(record: &BatchRecord) -> Value {
-    let receivers = record.receivers.iter().map(
-        |it| json!({"receiver": it.name, "addressed": it.addressed, "received": it.received_us.map(time)}),
-    );
+    let receivers = record.receivers.iter().map(|it| {
+        json!({
+            "receiver": it.name,
+            "addressed": it.addressed,
+            "received": it.received_us.map(time),
+            "maybe_earlier": it.maybe_earlier,
+        })
+    });
     json!({
         "stream": record.stream,
         "seq": record.seq,

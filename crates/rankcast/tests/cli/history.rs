@@ -49,3 +49,14 @@ fn the_history_says_who_had_each_batch_and_outlasts_every_node() {
             .unwrap();
     assert_eq!(later["receivers"], second["receivers"]);
 }
+
+#[test]
+fn an_export_does_not_take_a_standbys_word_for_where_the_log_ends() {
+    let mut grid = Grid::running();
+    grid.kill("monitor");
+    grid.publish("a b");
+    grid.kill(NODES);
+    grid.start("standby-1 relay-1 relay-2 monitor");
+    eventually("the standby to be heard", || grid.ok("status monitor --json").contains("\"standby\""));
+    assert!(grid.run("audit monitor", b"").err.contains("no record of north/1 or the numbers after it"));
+}

@@ -67,11 +67,13 @@ async fn every_batch_is_accounted_for_though_hundreds_of_gaps_in_the_consumers_t
 
 #[test]
 fn a_receivers_times_outlast_its_restart_while_the_monitor_is_away() {
-    assert!(keeps_the_first_time(false));
+    assert_eq!(time_after_a_restart(false), (true, false));
 }
 
-fn keeps_the_first_time(loses_unsynced_writes: bool) -> bool {
+/// Whether the history has the first time, and whether it marks the one that it has.
+fn time_after_a_restart(loses_unsynced_writes: bool) -> (bool, bool) {
     let mut grid = Grid::running();
+    eventually("a fresh head", || grid.ok("status receiver-1 --json").contains("\"live\""));
     grid.kill("monitor");
     grid.pipe("publish source-1 --timeout 50s --wait all", b"x");
     eventually("the time's write", || has_written(&grid, "times"));
@@ -85,7 +87,7 @@ fn keeps_the_first_time(loses_unsynced_writes: bool) -> bool {
     let first = &crate::history::traced(&grid, 1, 2)["receivers"][0];
     assert_eq!(first["receiver"], "receiver-1");
     let received: jiff::Timestamp = first["received"].as_str().unwrap().parse().unwrap();
-    received.as_millisecond() <= killed.as_millisecond() + 1
+    (received.as_millisecond() <= killed.as_millisecond() + 1, first["maybe_earlier"] == true)
 }
 
 fn has_written(grid: &Grid, kind: &str) -> bool {
@@ -116,9 +118,8 @@ async fn a_source_with_an_old_topology_fails_no_wait_for_a_new_group() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a power cut gives a batch the time of its second fetch")]
-fn a_receivers_times_outlast_a_power_cut() {
-    assert!(keeps_the_first_time(true), "known bug: a power cut gives a batch the time of its second fetch");
+fn the_time_of_a_second_fetch_after_a_power_cut_is_marked() {
+    assert_eq!(time_after_a_restart(true), (false, true));
 }
 
 #[tokio::test(flavor = "multi_thread")]

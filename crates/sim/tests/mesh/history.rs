@@ -3,12 +3,14 @@
 use std::io::Cursor;
 
 use bytes::Bytes;
-use rankcast_history::{Record, Wanted, search, segment::PREFIX};
-use rankcast_protocol::{Input, Machine, Output};
-use rankcast_sim::WALL_START;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rankcast_history::{Found, Record, Wanted, search, segment::PREFIX};
+use rankcast_protocol::{Input, Machine, Output, machine};
+use rankcast_sim::{WALL_START, World};
 use rankcast_topology::{Role, Sample};
 use rankcast_wire::{
-    Topic,
+    Counter, Topic,
     disk::{Op, Outcome, Request},
 };
 
@@ -17,7 +19,8 @@ use crate::{
     tamper::{rig_with, tampered},
 };
 
-fn records(rig: &mut Rig) -> Vec<Record> {
+/// The monitor's segments, oldest first.
+fn segments(rig: &mut Rig) -> Vec<Bytes> {
     let disk = rig.world.disk(rig.mesh.node_named("m").unwrap());
     let mut run = |op| disk.apply(Request { token: 0, op }).result.unwrap();
     let Outcome::Listed(names) = run(Op::List { prefix: PREFIX.into() }) else { panic!("no list") };
@@ -25,14 +28,24 @@ fn records(rig: &mut Rig) -> Vec<Record> {
         Outcome::Read(bytes) => bytes,
         other => panic!("{other:?}"),
     };
-    let (segments, mut records): (Vec<Bytes>, _) = (names.into_iter().map(read).collect(), Vec::new());
+    names.into_iter().map(read).collect()
+}
+
+fn export(rig: &mut Rig) -> (Vec<Record>, Found) {
+    let (segments, mut records) = (segments(rig), Vec::new());
     let (open, all) = (|at: usize| Ok(Cursor::new(&segments[at])), Wanted::ALL);
     let found = search((segments.len(), open), &rig.mesh, &all, |record| {
         records.push(record);
         Ok(())
     });
-    assert_eq!(found.unwrap().lacking, []);
     records.sort_by_key(|record| record.seq);
+    (records, found.unwrap())
+}
+
+#[track_caller]
+fn records(rig: &mut Rig) -> Vec<Record> {
+    let (records, found) = export(rig);
+    assert_eq!(found.lacking, []);
     records
 }
 
@@ -144,4 +157,126 @@ fn a_receivers_time_for_another_batch_of_the_same_number_is_not_recorded() {
         record.bytes == 100 && record.receivers[0].wall.is_none_or(|wall| wall >= record.committed),
         "{record:?}"
     );
+}
+
+#[test]
+fn kills_and_pauses_leave_no_lasting_hole() {
+    for seed in 0..std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap()) {
+        let mut rig = Rig::in_world(&two_paths(), World::new(seed, Box::new(machine)));
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        rig.world.kill(rig.id("x"));
+        let mut ids = 0..;
+        let mut load = |rig: &mut Rig, millis: u64| {
+            for id in ids.by_ref().take(millis as usize / 50) {
+                rig.offer_as(&format!("p{id}"), 1);
+                rig.wait(50);
+            }
+        };
+        for _ in 0..8 {
+            let names = ["m", "m", "s", "s", "s-k1", "s-k2", "s-k3", "a", "b", "e"];
+            let mut draw = || (rig.id(names[dice.random_range(0..names.len())]), dice.random_bool(0.6));
+            let victims = std::collections::BTreeMap::from([draw(), draw(), draw()]);
+            for is_back in [false, true] {
+                for (&node, &is_killed) in &victims {
+                    match (is_killed, is_back) {
+                        (true, false) => rig.world.kill(node),
+                        (true, true) => rig.world.start(node),
+                        (false, false) => rig.world.pause(node),
+                        (false, true) => rig.world.resume(node),
+                    }
+                    load(&mut rig, dice.random_range(0..3000));
+                }
+            }
+        }
+        rig.wait(20_000);
+        let newest = rig.status("s").nodes[0].streams["s"].newest;
+        assert!(newest > 100, "seed {seed}");
+        assert_eq!(records(&mut rig).len() as u64, newest, "seed {seed}");
+    }
+}
+
+#[test]
+fn keepers_supply_a_distant_monitor_faster_than_a_heavy_stream_expires() {
+    let mut sample = Sample::new().stream("s", &["r"]).attach("m", Role::Monitor, &["r"]);
+    sample.draft.links.last_mut().unwrap().delay_ms = 40.0;
+    sample.draft.streams[0].rate = 1000;
+    let mut rig = Rig::new(&sample);
+    rig.batch_bytes = 48_000;
+    rig.world.kill(rig.id("m"));
+    for _ in 0..3000 {
+        rig.offer();
+        rig.wait(1);
+    }
+    rig.wait(500);
+    assert_eq!(rig.world.counters(rig.id("s"))[Counter::Acknowledged], 3000);
+    rig.world.kill(rig.id("s"));
+    rig.world.start(rig.id("s"));
+    rig.world.start(rig.id("m"));
+    (0..100).find(|_| (rig.wait(100), !segments(&mut rig).is_empty()).1).unwrap();
+    rig.wait(2500);
+    assert_eq!(records(&mut rig).len(), 3000);
+}
+
+#[test]
+fn a_removed_receiver_has_a_row_for_each_batch_that_it_missed_and_a_renamed_one_has_one_row() {
+    for is_monitor_away in [false, true] {
+        let mut rig = Rig::new(&two_paths().receiver("y", &["c"]).receiver("old", &["c"]));
+        rig.world.kill(rig.id("y"));
+        if is_monitor_away {
+            rig.world.kill(rig.id("m"));
+        }
+        rig.offer();
+        rig.wait(3000);
+        let mut next = two_paths().receiver("new", &["c"]);
+        next.draft.nodes.last_mut().unwrap().key = Sample::key("old").public().to_string();
+        rig.mesh = next.after(&rig.mesh);
+        rig.apply("b", &rig.mesh.clone());
+        if is_monitor_away {
+            rig.world.start(rig.id("m"));
+        }
+        rig.wait(3000);
+        rig.offer();
+        rig.wait(3000);
+        let rows = |record: Record| {
+            Vec::from_iter(record.receivers.iter().map(|it| format!("{} {}", it.receiver, it.wall.is_some())))
+                .join(", ")
+        };
+        let first = if is_monitor_away { "x true, new false, y false" } else { "x true, old true, y false" };
+        assert_eq!(Vec::from_iter(records(&mut rig).into_iter().map(rows)), [first, "x true, new false"]);
+    }
+}
+
+#[test]
+fn a_full_disk_gets_one_empty_file_and_the_history_is_whole_once_it_has_room() {
+    let mut rig = Rig::new(&two_paths());
+    let before = segments(&mut rig).len();
+    rig.world.disk(rig.mesh.node_named("m").unwrap()).capacity = Some(0);
+    rig.load(200);
+    rig.wait(45_000);
+    assert_eq!(segments(&mut rig).len(), before + 1);
+    rig.world.disk(rig.mesh.node_named("m").unwrap()).capacity = None;
+    rig.wait(15_000);
+    is_whole(&mut rig, 10);
+}
+
+#[test]
+fn the_unrecorded_last_batches_before_a_restart_of_the_log_are_listed() {
+    let mut sample = two_paths();
+    sample.draft.streams[0].keep_s = Some(0);
+    let mut rig = Rig::new(&sample);
+    rig.load(100);
+    rig.drain();
+    rig.world.kill(rig.id("m"));
+    rig.load(200);
+    rig.drain();
+    sample.draft.streams[0].era = 1;
+    rig.mesh = sample.after(&rig.mesh);
+    rig.apply("b", &rig.mesh.clone());
+    rig.wait(70_000);
+    rig.world.kill(rig.id("s"));
+    rig.world.start(rig.id("s"));
+    rig.world.start(rig.id("m"));
+    rig.wait(5000);
+    let (records, found) = export(&mut rig);
+    assert_eq!((records.len(), found.lacking), (5, vec![("s".into(), 6..16)]));
 }

@@ -169,9 +169,13 @@ impl Rig {
     /// Offers one batch.
     pub fn offer(&mut self) {
         self.offered.push(self.world.now());
-        let request = self.offered.len() as u64;
+        self.offer_as("p", self.offered.len() as u64);
+    }
+
+    /// Offers a publisher's request.
+    pub fn offer_as(&mut self, publisher: &str, request: u64) {
         let publish = Publish {
-            publisher: "p".into(),
+            publisher: publisher.into(),
             request,
             resumes: false,
             repeats: false,
@@ -179,7 +183,7 @@ impl Rig {
             made: None,
             valid_for_ms: None,
             to: Default::default(),
-            payload: payload(self.offered.len(), self.batch_bytes),
+            payload: payload(request as usize, self.batch_bytes),
         };
         self.world.request(self.id("s"), STREAM, Request::Publish { ticket: request, publish });
     }
