@@ -24,9 +24,9 @@ The first design, 9f4d571d, went by key first. A tester (a model) showed that a 
 
 Topologies disagree about the latest ids, which are the highest, so those are listed. Of the rest a batch has the sum of the badges. A receiver that gets the same sum is sure.
 Topologies keep the badges of ids that have gone, so deletions and renamings leave the sum as it was. If a receiver lacks one of those ids, it goes by its id, unless a merge or a rival version has put that in doubt. If the sums differ and nothing explains it, or its id is in doubt, it gives an `ambiguous` gap.
-Batches of format 5 have no badges, but a sum over the names, and follow the same rule. At first they had no sum. An abandoned version that lingered as a rival then turned every later command for its new nodes into a gap.
+Batches of format 5 have no badges, but a sum over the names and 4 B of each of the highest 32, and follow the same rule. At first they had no sum. An abandoned version that lingered as a rival then turned every later command for its new nodes into a gap.
 
-What is left: a receiver can misjudge a batch from a fork that it has not yet heard of, if a source of 0.5.0 sent it, or the receiver lacks an id in the sum. At format 6 that also takes over 32 addressees added since the fork.
+What is left: a receiver can misjudge a batch from a fork that it has not yet heard of, if a source of 0.5.0 sent it, or the receiver lacks an id in the sum. That also takes over 32 addressees added since the fork.
 
 ## Sources and keepers
 

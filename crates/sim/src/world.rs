@@ -339,5 +339,9 @@ impl Shard {
                 listeners.insert(((to.address, from.address), far.link), to.node);
             }
         }
+        for (id, rankcast_topology::Link { ends: [a, b], .. }) in mesh.links_to_former_addresses(node) {
+            listeners
+                .extend([(&a, &b), (&b, &a)].map(|(from, to)| (((to.address, from.address), id), to.node)));
+        }
     }
 }

@@ -153,6 +153,7 @@ impl Draft {
             dismissal::inherit(&mut topology, previous);
             identity::inherit(&mut topology, previous);
             crate::groups::inherit(&mut topology, previous);
+            crate::rewiring::inherit(&mut topology, previous);
             topology.record_moves(previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
             topology.additions.handovers.clone_from(&previous.additions.handovers);

@@ -4,6 +4,7 @@ use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     fmt,
+    net::SocketAddr,
 };
 
 use serde::{
@@ -65,6 +66,9 @@ pub struct Extensions {
     pub dismissed: Vec<crate::Dismissed>,
     /// The sources that have left a stream, each with that stream.
     pub left: BTreeSet<(NodeId, StreamId)>,
+    /// From format 6: each address that a link's end was moved to, with the one that it had before.
+    #[serde(skip_serializing_if = "is_default")]
+    pub moved_from: BTreeMap<SocketAddr, SocketAddr>,
     /// The links that are `metered`.
     #[serde(skip_serializing_if = "is_default")]
     pub metered: BTreeSet<LinkId>,

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, End, Link, LinkId, Mesh, NodeId, Topology, take_decoded};
+use crate::{DeploymentId, End, Format, Link, LinkId, Mesh, NodeId, Topology, is_stand_in, take_decoded};
 
 /// The links that a node has had, as it saves them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +74,37 @@ impl<'a> Wiring<'a> {
     /// Whether a node that was left with `earlier` still has a link by which to get this version.
     pub fn lets_back(&self, earlier: &Mesh, node: NodeId) -> bool {
         earlier.neighbours(node).iter().any(|far| self.can_keep(&earlier.links[&far.link]))
+    }
+}
+
+/// Fills in where each of `topology`'s addresses was moved from.
+pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
+    let ends = topology.links.iter().flat_map(|(id, link)| link.ends.iter().map(move |end| (id, end)));
+    let origin = |(id, end): (&LinkId, &End)| {
+        let last =
+            previous.links.get(id).and_then(|link| link.seen_from(end.node)).map(|(own, _)| own.address);
+        let from = last.filter(|&last| last != end.address).or(previous
+            .extensions
+            .moved_from
+            .get(&end.address)
+            .copied())?;
+        (topology.format >= Format::Six && !is_stand_in(from)).then_some((end.address, from))
+    };
+    topology.extensions.moved_from = ends.filter_map(origin).collect();
+}
+
+impl Mesh {
+    /// Those of a node's links whose ends have both been moved, each with the far end where it was before. A neighbour that
+    /// missed both moves listens only there, and calls an address that this node has left.
+    pub fn links_to_former_addresses(&self, node: NodeId) -> impl Iterator<Item = (LinkId, Link)> {
+        self.neighbours(node).iter().filter_map(move |far| {
+            let mut link = self.links[&far.link].clone();
+            for end in &mut link.ends {
+                let from = *self.extensions.moved_from.get(&end.address)?;
+                end.address = if end.node == node { end.address } else { from };
+            }
+            Some((far.link, link))
+        })
     }
 }
 

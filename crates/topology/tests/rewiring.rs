@@ -42,3 +42,17 @@ fn a_damaged_list_of_links_is_not_read() {
         assert_eq!([&damaged[..], &bytes[..bit / 8]].map(KnownLinks::from_bytes), [None, None]);
     }
 }
+
+#[test]
+fn later_versions_remember_where_both_ends_of_a_link_were() {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+    let (mut mesh, mut counts) = (sample.mesh(), Vec::new());
+    for name in ["x", "r"] {
+        let node = sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap();
+        node.address = node.address.map(|old| (old.ip(), old.port() + 1).into());
+        mesh = sample.after(&mesh);
+        assert!(sample.after(&mesh).says_the_same_as(&mesh));
+        counts.push(mesh.links_to_former_addresses(mesh.node_named("r").unwrap()).count());
+    }
+    assert_eq!(counts, [0, 1]);
+}

@@ -67,6 +67,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug: at format 4 a history has 22 bits")]
+    fn no_two_forks_of_a_log_have_one_history() {
+        let are_distinct = |format| {
+            let forks = (1..=10_000).map(|epoch| Lineage::new(1, epoch, 1, &[], format).after);
+            std::collections::BTreeSet::from_iter(forks).len() == 10_000
+        };
+        assert!(are_distinct(Format::Five));
+        assert!(are_distinct(Format::Four), "known bug: at format 4 a history has 22 bits");
+    }
+
+    #[test]
     fn at_format_four_no_history_looks_like_a_fork_to_an_old_receiver() {
         let written_by_an_old_source = 7_200_000_000 << 30 | 3 << 22 | 12_345;
         for first in [0, written_by_an_old_source] {

@@ -43,18 +43,22 @@ fn first(format: Format, receivers: usize) -> (Sample, Mesh) {
     (sample, mesh)
 }
 
-/// Each version is made from any earlier one, so most are forks or have been abandoned.
+/// Each version is made from any earlier one, so most are forks. A third abandon all that was signed since theirs.
 fn draw_versions(format: Format, receivers: usize, dice: &mut Dice) -> Vec<Mesh> {
     let mut versions = vec![first(format, receivers)];
     let fixed = versions[0].0.draft.nodes.len() - receivers + 1;
     for _ in 0..10 {
         let (mut sample, previous) = versions[dice.below(versions.len())].clone();
-        let mut base = Topology::clone(&previous);
+        let last = versions.iter().map(|(_, mesh)| mesh.version).max().unwrap();
+        let mut base = previous.skipping_to(if dice.below(3) == 0 { last } else { 0 });
         let (at, word) = (fixed + dice.below(sample.draft.nodes.len() - fixed), dice.word());
         match dice.below(8) {
             0 if sample.draft.nodes.len() > fixed + 1 => drop(sample.draft.nodes.remove(at)),
             1 => sample.draft.nodes[at].key = Sample::key(&word).public().to_string(),
             2 if format == Format::Six => sample.draft.nodes[at].name = word,
+            3 if sample.draft.nodes[at].groups.is_empty() => {
+                sample.draft.nodes[at].groups.push("east".into())
+            }
             3 => sample.draft.nodes[at].groups.clear(),
             4 | 5 => {
                 let (theirs, other) = &versions[dice.below(versions.len())];

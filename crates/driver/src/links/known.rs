@@ -242,8 +242,15 @@ impl Known {
         ends.any(|(near, far)| (near.address, far.address) == (former.near, former.far.address))
     }
 
-    /// Keeps those of these links that the topology no longer has.
-    fn retire(&mut self, known: Vec<(LinkId, Link)>) {
+    /// Keeps those of these links that the topology no longer has, and any by which a neighbour can learn that both have moved.
+    fn retire(&mut self, mut known: Vec<(LinkId, Link)>) {
+        let addresses = |link: &Link| link.ends.each_ref().map(|end| end.address);
+        for (id, link) in self.mesh.links_to_former_addresses(self.node) {
+            let mut held = known.iter().map(|(_, link)| link).chain(self.former.iter().map(|it| &it.link));
+            if held.all(|held| addresses(held) != addresses(&link)) {
+                known.insert(0, (id, link));
+            }
+        }
         for (id, link) in known {
             let Some((near, far)) = link.seen_from(self.node) else { continue };
             let (slot, near, far) = (LinkId(self.next_slot), near.address, far.clone());

@@ -40,6 +40,10 @@ pub struct ApplyArgs {
     // Turn it on in scripts.
     #[arg(long, short)]
     yes: bool,
+    /// Go on delivering what a source committed under a key that this version revokes
+    // Off, an operator at a terminal is asked about that, even with `--yes`. See journal/bugs/addresses-previous-key-outlives-a-revocation.md.
+    #[arg(long)]
+    deliver_revoked: bool,
     /// How long to wait for every node to report the new version
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     pub wait: Duration,
@@ -118,15 +122,17 @@ impl<'a> Session<'a> {
                 "  ! stream {stream} still delivers what was committed under the revoked key. To discard that, use \
                  `rankcast log expire {stream} --before N`"
             );
-            if !self.args.yes {
+            // A script of release 0.5.0 can answer nothing, and must still shut the thief out.
+            let is_script = self.args.yes && !(io::stdin().is_terminal() && io::stderr().is_terminal());
+            if !self.args.deliver_revoked && !is_script {
                 confirm("Deliver those batches, a thief's too?")?;
             }
         }
         if !self.args.yes {
             confirm("Apply?")?;
-            // The question may have stood for long.
-            followed(&self.desk, &mut self.node).await?;
         }
+        // A question may have stood for long.
+        followed(&self.desk, &mut self.node).await?;
         Ok(next)
     }
 
@@ -177,7 +183,15 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         let deadline = deadline.max(Instant::now() + RECENT);
-        self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await
+        self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await?;
+        match self
+            .check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next))
+            .await
+        {
+            Err(pending) if !self.args.all => println!("  ! {pending}."),
+            verdict => verdict?,
+        }
+        Ok(())
     }
 
     async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What a version that shuts somebody out still leaves open.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rankcast_protocol::status::{self, NodeStatus};
 use rankcast_topology::{Format, Mesh, Role, Stream, StreamId, Topology, majority_of};
 
@@ -15,63 +15,89 @@ pub fn undiscarded<'a>(before: &'a Topology, next: &Topology) -> Vec<&'a str> {
     streams.map(|(_, stream)| stream.name.as_str()).collect()
 }
 
-/// The streams of `before` whose keys or groups `next` changes, or that it did change if it is the same version.
+/// The streams whose keys or groups are changed on the way from `before` to `next`.
 pub fn changed<'a>(before: &'a Topology, next: &'a Topology) -> impl Iterator<Item = StreamId> + 'a {
-    let first = (before.version + 1).min(next.version).max(2);
-    before.streams.keys().copied().filter(move |&id| key_since(next, id).max(next.grouped_since(id)) >= first)
+    next.streams
+        .keys()
+        .copied()
+        .filter(|&id| is_news(key_since(next, id).max(next.grouped_since(id)), id, before, next))
+}
+
+/// Whether this command makes the change that a `version` made to a stream. One that applies it again does too.
+fn is_news(version: u64, stream: StreamId, before: &Topology, next: &Topology) -> bool {
+    before.streams.contains_key(&stream)
+        && version > 1
+        && (version > before.version || version == next.version)
 }
 
 fn key_since(topology: &Topology, stream: StreamId) -> u64 {
     if topology.is_sealed(stream) { topology.sealed_since(stream) } else { 0 }
 }
 
-/// Fails if a stream could still commit a batch under an earlier key, or to a group as it was before.
+/// Fails if a batch that is published now could go under an earlier key, or to a group as it was before.
 pub fn check_in_effect(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> Result<()> {
-    let has_forked = nodes.iter().any(|node| node.alarms.iter().any(|alarm| alarm == "topology_fork"));
-    for (&stream, Stream { name, .. }) in &next.streams {
-        let ids = next.streams[&stream].sources.iter().copied().chain(next.keepers_and_spares(stream));
-        let members =
-            ids.filter_map(|id| nodes.iter().find(|node| node.name == next.nodes[&id].name)).collect();
-        let is_changed = changed(before, next).any(|id| id == stream);
-        let log = Log { next, stream, members, has_forked, is_changed };
-
-        let version = key_since(next, stream);
-        if let Some(cause) = log.old_quorum(version).filter(|_| log.is_in_doubt(version)) {
+    for log in logs(nodes, before, next) {
+        let name = next.stream_name(log.stream);
+        if let Some(cause) = log.old_quorum(key_since(next, log.stream)) {
             bail!(
                 "sealed stream {name} may still be sent under its earlier key, as {cause}. Publish nothing that a former \
                  reader must not see, until `rankcast topology apply` succeeds"
             );
-        }
-        let version = next.grouped_since(stream);
-        if let Some(cause) =
-            log.old_quorum(version).or(log.old_batches(version)).filter(|_| log.is_in_doubt(version))
-        {
+        } else if let Some(cause) = log.old_quorum(next.grouped_since(log.stream)) {
             bail!(
-                "the groups of stream {name} have not changed yet, as {cause}. Batches may go to the former members \
-                 until `rankcast topology apply` succeeds"
+                "stream {name} may still be sent to its earlier groups, as {cause}. Publish nothing to them, until \
+                 `rankcast topology apply` succeeds"
             );
         }
     }
     Ok(())
 }
 
+/// Fails if a batch that was under way could yet be committed to a group as it was before. It is signed with its
+/// addressees, and whoever writes next may commit it. A source of release 0.5.0 does not say when that is over.
+pub fn check_committed(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> Result<()> {
+    for log in logs(nodes, before, next) {
+        let version = next.grouped_since(log.stream);
+        let has_committed = |node: &NodeStatus| {
+            node.log.as_ref().is_some_and(|log| log.committed_version >= Some(version))
+                || !node.knows(Format::Six)
+        };
+        let mut sources = log.members.iter().filter(|node| node.role == Role::Source);
+        ensure!(
+            !log.is_in_doubt(version) || sources.any(|node| log.has(node, version) && has_committed(node)),
+            "the groups of stream {} change only once a writer has committed the batches that were under way, which go to \
+             the former members. To wait for that, apply again with --all",
+            next.stream_name(log.stream)
+        );
+    }
+    Ok(())
+}
+
+fn logs<'a>(nodes: &'a [NodeStatus], before: &'a Topology, next: &'a Mesh) -> impl Iterator<Item = Log<'a>> {
+    let has_forked = nodes.iter().any(|node| node.alarms.iter().any(|alarm| alarm == "topology_fork"));
+    next.streams.iter().map(move |(&stream, Stream { sources, .. })| {
+        let ids = sources.iter().copied().chain(next.keepers_and_spares(stream));
+        let members =
+            ids.filter_map(|id| nodes.iter().find(|node| node.name == next.nodes[&id].name)).collect();
+        Log { before, next, stream, members, has_forked }
+    })
+}
+
 /// What a stream's sources and keepers have last said.
 struct Log<'a> {
+    before: &'a Topology,
     next: &'a Mesh,
     stream: StreamId,
     members: Vec<&'a NodeStatus>,
     /// In a fork, a number does not show which version a node has.
     has_forked: bool,
-    /// See [`changed`].
-    is_changed: bool,
 }
 
 impl Log<'_> {
     /// A monitor that has yet to hear of a log casts no doubt on a change that an earlier command made.
     fn is_in_doubt(&self, version: u64) -> bool {
-        version > 1
-            && (self.is_changed
-                || self.members.iter().any(|node| node.version.is_some_and(|own| own < version)))
+        is_news(version, self.stream, self.before, self.next)
+            || self.members.iter().any(|node| node.version.is_some_and(|own| own < version))
     }
 
     fn has(&self, node: &NodeStatus, version: u64) -> bool {
@@ -81,6 +107,7 @@ impl Log<'_> {
 
     /// A source that lacks a version needs a quorum that lacks it too, since any other keeper tells it to wait.
     fn old_quorum(&self, version: u64) -> Option<String> {
+        self.is_in_doubt(version).then_some(())?;
         let listed =
             Vec::from_iter(self.next.streams[&self.stream].keepers.iter().map(|&id| self.next.node_name(id)));
         let era = self.next.streams[&self.stream].era;
@@ -100,16 +127,42 @@ impl Log<'_> {
             },
         )
     }
+}
 
-    /// A batch is signed with its addressees before it is committed, and whoever writes next may commit it. A source of
-    /// release 0.5.0 does not say when that is over.
-    fn old_batches(&self, version: u64) -> Option<String> {
-        let has_committed = |node: &NodeStatus| {
-            node.log.as_ref().is_some_and(|log| log.committed_version >= Some(version))
-                || !node.knows(Format::Six)
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+    use serde_json::json;
+
+    use super::*;
+
+    /// Whether a key of version 2 counts as in effect at version 3, if only the `lacking` nodes report version 1.
+    fn is_in_effect(seats: [&str; 3], lacking: &[&str], alarms: &[&str]) -> bool {
+        let mut sample = Sample::new().stream("s", &["r"]).spare("spare", &["r"]);
+        let first = sample.mesh();
+        sample.draft.streams[0].sealed = true;
+        let next = sample.after(&sample.after(&first));
+        let runs = serde_json::Map::from_iter(seats.map(|name| (name.into(), 1.into())));
+        let status = |node: &rankcast_topology::Node| {
+            json!({
+                "name": node.name, "role": node.role, "version": if lacking.contains(&&*node.name) { 1 } else { 2 },
+                "unheard": false, "counters": {}, "rates": {}, "streams": {}, "alarms": alarms,
+                "log": {"era": 0, "runs": {}, "seats": [{"need": 2, "runs": runs}]},
+            })
         };
-        let mut sources = self.members.iter().filter(|node| node.role == Role::Source);
-        (!sources.any(|node| self.has(node, version) && has_committed(node)))
-            .then(|| format!("no writer has committed all that was numbered before version {version}"))
+        let nodes: Vec<_> = serde_json::from_value(next.nodes.values().map(status).collect()).unwrap();
+        check_in_effect(&nodes, &first, &next).is_ok()
+    }
+
+    #[test]
+    fn a_spare_counts_towards_a_quorum_under_the_earlier_key_only_if_it_has_a_seat() {
+        let lacking = ["s", "s-k1", "spare"];
+        assert!(is_in_effect(["s-k1", "s-k2", "s-k3"], &lacking, &[]));
+        assert!(!is_in_effect(["s-k1", "s-k2", "spare"], &lacking, &[]));
+    }
+
+    #[test]
+    fn in_a_fork_a_versions_number_does_not_show_that_a_node_has_the_key() {
+        assert!(!is_in_effect(["s-k1", "s-k2", "s-k3"], &[], &["topology_fork"]));
     }
 }

@@ -26,3 +26,16 @@ fn a_revoked_sources_batches_are_delivered_until_operators_expire_them() {
     eventually("the first batch to expire", || first() == "sound\n");
     grid.delivers("receiver-1", "sound later");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a script's `--yes` leaves a thief's batches to be delivered")]
+fn a_script_must_say_what_becomes_of_a_revoked_sources_batches() {
+    let mut grid = Grid::new();
+    grid.start("monitor");
+    let [old, new] =
+        ["show", "rotate"].map(|verb| grid.ok(&format!("keygen {verb} source-1")).trim().to_owned());
+    grid.edit("topology.toml", &old, &new);
+    grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{old}']"));
+    let is_applied = grid.run("topology apply --yes --wait 0s", b"").status.success();
+    assert!(!is_applied, "known bug: a script's `--yes` leaves a thief's batches to be delivered");
+}

@@ -149,7 +149,7 @@ fn is_refused_for(grid: &Grid, node: &str) {
     grid.write("topology.toml", draft);
 }
 
-fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item = &'a str>) {
+fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item = &'a str>, formats: &[&str]) {
     let (mut grid, today) = released_mesh();
     let load = Load::start(&grid);
     grid.binary = today;
@@ -175,11 +175,14 @@ fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item =
         load.flows_live(&grid);
         applies(&grid, step);
     }
-    grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
-    grid.ok("topology apply --yes --all --wait 50s");
-    load.flows_live(&grid);
-    grid.ok("takeover source-1");
-    load.flows_live(&grid);
+    let draft = grid.read("topology.toml");
+    for (format, source) in formats.iter().zip(["source-1", "standby-1"]) {
+        grid.write("topology.toml", format!("{format}{draft}"));
+        grid.ok("topology apply --yes --all --wait 50s");
+        load.flows_live(&grid);
+        grid.ok(&format!("takeover {source}"));
+        load.flows_live(&grid);
+    }
     load.finish(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
@@ -205,7 +208,7 @@ fn a_loaded_mesh_is_upgraded_with_its_log_first() {
         grid.kill(LOG);
         grid.start(LOG);
     };
-    upgrade(together, OTHERS.split(' '));
+    upgrade(together, OTHERS.split(' '), &["format = 5\n", NEWEST]);
 }
 
 #[test]
@@ -222,8 +225,8 @@ fn nothing_is_lost_if_the_log_is_upgraded_one_node_at_a_time() {
         }
     };
     thread::scope(|scope| {
-        scope.spawn(|| upgrade(in_turn(LOG.split(' ').collect()), OTHERS.rsplit(' ')));
-        upgrade(in_turn(LOG.rsplit(' ').collect()), OTHERS.rsplit(' '));
+        scope.spawn(|| upgrade(in_turn(LOG.split(' ').collect()), OTHERS.rsplit(' '), &[NEWEST]));
+        upgrade(in_turn(LOG.rsplit(' ').collect()), OTHERS.rsplit(' '), &[NEWEST]);
     });
 }
 

@@ -123,6 +123,20 @@ def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):
     assert grid.status()["version"] == 2
 
 
+def test_yes_does_not_answer_for_an_operator_whether_a_thiefs_batches_are_delivered(grid):
+    grid.init()
+    grid.start("monitor")
+    old, new = (grid.ok("keygen", verb, "source-1").strip() for verb in ("show", "rotate"))
+    grid.edit(old, new)
+    grid.edit("\nt = 4", f"\nt = 4\nrevoked = ['{old}']")
+    keys, terminal = (grid.stack.enter_context(os.fdopen(end, "r+b", buffering=0)) for end in pty.openpty())
+    command = [RANKCAST, "topology", "apply", "--yes", "--wait", "0s"]
+    for flags, version in ([], 1), (["--deliver-revoked"], 2):
+        keys.write(b"n\n")
+        grid.process(command + flags, stdin=terminal, stderr=terminal).wait()
+        assert grid.status()["version"] == version
+
+
 def lower_the_rate(grid):
     grid.edit("rate = 100", "rate = 10")
     grid.ok("topology", "apply", "--yes", "--all")

@@ -303,9 +303,12 @@ fn so_do_two_linked_relays_that_were_off_together() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: each calls an address that the other has left")]
-fn so_does_a_receiver_that_was_moved_too() {
+fn a_receiver_comes_back_though_it_and_its_only_relay_were_both_moved() {
     assert_served(&mut after_the_only_upstream_moved(before(1.0), &[], |_| ()), "it stays");
-    let rig = &mut after_the_only_upstream_moved(before(1.0), &[], |it| move_node(it, "x"));
-    assert_served(rig, "known bug: each calls an address that the other has left");
+    for dials in [false, true] {
+        let mut sample = before(1.0);
+        sample.draft.nodes.rotate_right(dials.into());
+        let rig = &mut after_the_only_upstream_moved(sample, &[], |it| move_node(it, "x"));
+        assert_served(rig, "each calls an address that the other has left");
+    }
 }

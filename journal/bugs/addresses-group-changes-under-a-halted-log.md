@@ -1,0 +1,20 @@
+# A command went to a group's former member after `apply` had succeeded
+
+**Found by** the developer (a model) of the first fix, for a batch that is numbered just as its log halts. A tester (a model) of the record showed a second way on real processes: a source that came back from a cut committed new commands under its old topology.
+
+**Cause.** A version has no one moment at which it comes into force, and nothing ordered it with a log's commits.
+
+**Fix.** The change now has a place in each log.
+
+- The topology records the last version that changed each stream's groups. Keepers tell it to sources, and one that lacks it waits, as it does for a sealed stream's key.
+- The writer reports its version once it has committed all that was numbered before.
+- `apply` waits for both. It fails while a quorum of keepers lacks the change. If only batches that were under way are in doubt, it says so, and fails with `--all`.
+
+**Why a numbered batch keeps its addressees.** Keepers that freeze just after they sync its mark have committed it, and may have served it. Those that freeze just before have not. Nobody else can tell which, so other addressees could give its number two contents.
+A writer could take back what it has not marked. That halves the window, and not after a takeover, so it was not built.
+
+**What failed.** At first `apply` always failed while no writer had reported. That stopped the tester's script, which changes a group while the only writer is cut off, as 0.5.0 allowed.
+
+**Tests.** The last two in `crates/sim/tests/mesh/addresses.rs`, and the last in `crates/rankcast/tests/cli/addresses.rs`.
+
+**Cost.** A source pauses from when a keeper has such a version until it has too, and across a fork between them until the merge. `apply` takes its whole `--wait` while a log is halted. Sources and keepers of 0.5.0 take no part.
