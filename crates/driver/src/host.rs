@@ -145,6 +145,8 @@ pub enum Report<'a, O> {
     Rewired {
         /// Each slot that is open now.
         open: Vec<(LinkId, &'a O)>,
+        /// Where else to listen, to tell removed sources so.
+        unlinked: std::collections::BTreeSet<std::net::SocketAddr>,
         /// What a later run should be given of the present and former links.
         known: Bytes,
     },

@@ -53,6 +53,7 @@ impl<O: Clone> Driver<O> {
     /// Starts the lanes.
     pub fn start(&mut self, host: &mut dyn Host<O>) {
         self.worker.start_lanes(host);
+        self.links.iter().for_each(|links| links.stop_dismissed_writer(&mut self.worker, host));
     }
 
     /// Each of the topology's links, whether it is up, and its health. Only worker 0 knows.

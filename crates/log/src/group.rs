@@ -226,6 +226,12 @@ impl Group {
         self.mesh.extensions.failover == Failover::Auto && self.stream.sources.len() > 1
     }
 
+    /// Whether this writer is replaced if it fails. One that has left the stream is, by a lone source too.
+    pub fn replaces(&self, writer: Option<NodeId>) -> bool {
+        let has_left = writer.is_some_and(|writer| !self.stream.sources.contains(&writer));
+        self.fails_over() || has_left && self.mesh.extensions.failover == Failover::Auto
+    }
+
     /// The time between keep-alives on the link to a member.
     pub fn keep_alive_gap(&self, member: NodeId) -> Duration {
         KEEP_ALIVE.max(self.slowest_crossing(KEEP_ALIVE_SPACING_BYTES, &[member]))

@@ -6,11 +6,13 @@ use std::{collections::BTreeSet, net::SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, Format, Operators, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified,
+    DeploymentId, Format, NodeId, Operators, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified,
 };
 
 /// Every source of eight streams with all their standbys, in about 20 kB.
 const MAX_DISMISSED: usize = 64;
+/// Three moves of a source with twenty links.
+const MAX_FORMER_LINKS: usize = 64;
 
 /// An operator's word that a key is no source's in a version. Whoever runs with it must not write before it has that version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,7 +38,53 @@ pub struct Dismissed {
     pub notice: Option<Signed<Dismissal>>,
 }
 
+/// Where a link's ends were: a source's, and then its neighbour's.
+pub type SourceLink = [(NodeId, SocketAddr); 2];
+
 impl Topology {
+    /// The dismissed sources that may call from an address.
+    pub fn dismissed_at(&self, address: SocketAddr) -> impl Iterator<Item = &Dismissed> {
+        self.extensions.dismissed.iter().filter(move |it| {
+            it.addresses.contains(&address) || self.former_links(it).any(|[source, _]| source.1 == address)
+        })
+    }
+
+    /// The addresses at which a removed source may call a node, on ports that none of its links uses.
+    pub fn ports_for_the_removed(&self, node: NodeId) -> BTreeSet<SocketAddr> {
+        let links = self.extensions.dismissed.iter().flat_map(|it| self.former_links(it));
+        let own = links.filter(|[source, far]| far.0 == node && !self.nodes.contains_key(&source.0));
+        let mut addresses = BTreeSet::from_iter(own.map(|[_, far]| far.1));
+        addresses.retain(|&address| {
+            let mut ends = self.links.values().flat_map(|link| &link.ends);
+            ends.all(|end| end.address != address && (end.node, end.address.port()) != (node, address.port()))
+        });
+        addresses
+    }
+
+    fn former_links(&self, source: &Dismissed) -> impl Iterator<Item = &SourceLink> {
+        self.extensions.source_links.get(&source.key).into_iter().flatten()
+    }
+
+    fn source_links(&self) -> impl Iterator<Item = (PublicKey, SourceLink)> {
+        let ends = self.links.values().map(|link| link.ends.each_ref().map(|end| (end.node, end.address)));
+        ends.flat_map(|[a, b]| [[a, b], [b, a]]).filter_map(|link| {
+            self.nodes.get(&link[0].0).filter(|it| it.role == Role::Source).map(|source| (source.key, link))
+        })
+    }
+
+    /// Remembers the links that sources had under an `earlier` version, since one may never have got a later.
+    pub(crate) fn record_source_links(&mut self, earlier: &Self) {
+        let present = BTreeSet::from_iter(self.source_links().map(|(_, link)| link));
+        let older = earlier.extensions.source_links.iter();
+        let older = older.flat_map(|(&key, links)| links.iter().map(move |&link| (key, link)));
+        for (key, link) in earlier.source_links().chain(older).filter(|(_, link)| !present.contains(link)) {
+            let links = self.extensions.source_links.entry(key).or_default();
+            if links.len() < MAX_FORMER_LINKS && !links.contains(&link) {
+                links.push(link);
+            }
+        }
+    }
+
     /// Whether a notice claims that one of these `operators` has since dismissed `key`. Its signature is not checked.
     pub fn claims_to_dismiss(
         &self,
@@ -80,7 +128,11 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) {
         oldest_first.into_iter().rev().filter(|it| topology.format >= Format::Five && seen.insert(it.key));
     let mut dismissed = Vec::from_iter(latest.take(MAX_DISMISSED));
     dismissed.reverse();
+    let keys = topology.dismissible().map(|it| it.key).chain(dismissed.iter().map(|it| it.key));
+    let keys = BTreeSet::from_iter(keys.filter(|_| topology.format >= Format::Six));
     topology.extensions.dismissed = dismissed;
+    topology.record_source_links(previous);
+    topology.extensions.source_links.retain(|key, _| keys.contains(key));
 }
 
 /// Signs the dismissals that are new in this version.

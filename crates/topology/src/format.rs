@@ -64,6 +64,9 @@ pub struct Extensions {
     pub spares: BTreeMap<StreamId, Vec<NodeId>>,
     /// The latest sources that were removed or given new keys, oldest first.
     pub dismissed: Vec<crate::Dismissed>,
+    /// For the key of each listed or dismissed source, the links that it had and no longer has, newest first.
+    #[serde(skip_serializing_if = "is_default")]
+    pub source_links: BTreeMap<PublicKey, Vec<crate::dismissal::SourceLink>>,
     /// The sources that have left a stream, each with that stream.
     pub left: BTreeSet<(NodeId, StreamId)>,
     /// From format 6: each address that a link's end was moved to, with the one that it had before.

@@ -20,9 +20,10 @@ impl Signable for Handover {
     const CONTEXT: &'static str = "rankcast handover 1";
 }
 
-/// Adds a handover to `topology`, if it changes the operators.
+/// Adds a handover to `topology`, if it changes the operators, or the last is one that a merge has overruled.
 pub fn record(topology: &mut Topology, previous: &Topology, operator: &SecretKey) {
-    if topology.operators != previous.operators {
+    let last = topology.additions.handovers.last().and_then(|signed| signed.peek().ok());
+    if topology.operators != previous.operators || last.is_some_and(|it| it.operators != topology.operators) {
         let Topology { deployment, version, signer, .. } = *topology;
         let handover = Handover { deployment, version, signer, operators: topology.operators.clone() };
         topology.additions.handovers.push(Verified::sign(handover, operator).signed().clone());
@@ -42,7 +43,13 @@ pub fn operators_before(next: &Topology, known: &Topology) -> Vec<PublicKey> {
     let is_between = |signed: &&Signed<Handover>| signed.peek().is_ok_and(|it| it.version < next.version);
     let lists =
         next.additions.handovers.iter().filter(is_between).filter_map(|signed| all.follow(signed.clone()));
-    lists.fold(known.operators.clone(), |_, later| later)
+    let mut operators = lists.fold(known.operators.clone(), |_, later| later);
+    // A merge may be signed on either side, and then has a handover of its own.
+    let own = next.additions.handovers.last().filter(|signed| {
+        signed.peek().is_ok_and(|it| (it.version, it.signer) == (next.version, next.signer))
+    });
+    operators.extend(own.and_then(|signed| all.follow(signed.clone())).and(Some(next.signer)));
+    operators
 }
 
 /// Adds the handovers of the `other` side of a fork, by which its nodes come to trust later operators.

@@ -130,7 +130,10 @@ impl Topology {
         }
         handover::merge(&mut base, other);
         base.merge_identities([self, other]);
-        [self, other].into_iter().for_each(|side| base.record_moves(side));
+        for side in [self, other] {
+            base.record_moves(side);
+            base.record_source_links(side);
+        }
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);
         let highest = |&id| (id, self.highest_rate(id).max(other.highest_rate(id)));

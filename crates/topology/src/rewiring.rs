@@ -16,6 +16,9 @@ pub struct KnownLinks {
     pub deployment: DeploymentId,
     /// Oldest first. A link that has moved is listed for each pair of addresses.
     pub links: Vec<(LinkId, Link)>,
+    /// The key under which it has been dismissed as a source, and by which version.
+    #[serde(deserialize_with = "crate::or_default_at_end")]
+    pub dismissed: Option<(crate::PublicKey, u64)>,
 }
 
 impl KnownLinks {

@@ -356,3 +356,18 @@ fn a_merge_convinces_a_node_that_missed_a_handover_on_the_other_side() {
     let merged = hand_over("both", "both", &own.merged_with(&hand_over("theirs", "both", &away)));
     assert!([first, own, away].iter().all(|known| known.vouch(merged.signed().clone()).is_ok()));
 }
+
+#[test]
+fn a_merge_that_keeps_one_sides_operators_convinces_a_node_that_missed_both() {
+    let sign = |by, second, previous: &rankcast_topology::Topology| {
+        let mut sample = sample();
+        sample.draft.operators = ["operator", second].map(|name| key(name).to_string()).into();
+        sample.draft.sign(Some(previous), &Sample::key(by)).unwrap()
+    };
+    let first = sample().mesh();
+    let base = sign("operator", "ours", &first).merged_with(&sign("operator", "theirs", &first));
+    for merged in ["operator", "ours"].map(|by| sign(by, "ours", &base)) {
+        let later = sign("ours", "ours", &merged);
+        assert!([merged, later].iter().all(|version| first.vouch(version.signed().clone()).is_ok()));
+    }
+}

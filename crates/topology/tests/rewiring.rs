@@ -33,7 +33,11 @@ fn a_version_strands_a_node_only_if_no_old_link_to_it_can_stay() {
 #[test]
 fn a_damaged_list_of_links_is_not_read() {
     let mesh = with_uplink("a").mesh();
-    let known = KnownLinks { deployment: mesh.deployment, links: mesh.links.clone().into_iter().collect() };
+    let known = KnownLinks {
+        deployment: mesh.deployment,
+        links: mesh.links.clone().into_iter().collect(),
+        dismissed: None,
+    };
     let bytes = known.to_bytes();
     assert_eq!(KnownLinks::from_bytes(&bytes), Some(known));
     for bit in 0..bytes.len() * 8 {

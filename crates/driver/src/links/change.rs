@@ -124,6 +124,7 @@ impl<O: Clone> Links<O> {
         }
         self.routes = self.slots.iter().map(|(&id, slot)| (Route::of(slot.link.terms()), id)).collect();
         let open = self.slots.iter().map(|(&id, slot)| (id, &slot.outlet)).collect();
-        host.report(Report::Rewired { open, known: self.known.to_bytes() });
+        let unlinked = local.identity.mesh.ports_for_the_removed(local.identity.node);
+        host.report(Report::Rewired { open, unlinked, known: self.known.to_bytes() });
     }
 }

@@ -47,12 +47,11 @@ pub(super) fn parse(datagram: &[u8]) -> Option<Notice> {
 impl<O: Clone> Links<O> {
     /// Tells whoever calls from a dismissed source's address, unless a link to there is up.
     pub(super) fn dismiss_caller(&mut self, route: Route, mesh: &Mesh, host: &mut dyn Host<O>) {
-        let dismissed = &mesh.extensions.dismissed;
         let slot = || self.slots.get(self.routes.get(&route)?);
-        if dismissed.is_empty() || slot().is_some_and(|slot| slot.link.is_up()) {
+        if mesh.extensions.dismissed.is_empty() || slot().is_some_and(|slot| slot.link.is_up()) {
             return;
         }
-        let callers = || dismissed.iter().filter(|source| source.addresses.contains(&route.far));
+        let callers = || mesh.dismissed_at(route.far);
         if callers().next().is_some() && is_due(&mut self.dismissals.answers, route.far, host.now()) {
             let (turn, handovers) =
                 (self.dismissals.turns.entry(route.far).or_default(), &mesh.additions.handovers);
@@ -86,7 +85,21 @@ impl<O: Clone> Links<O> {
         }
         handover.into_iter().for_each(|handover| _ = operators.follow(handover));
         let Some(version) = mesh.awaited_version(key, notice, operators) else { return };
-        for lane in lanes(mesh, local.identity.node).into_iter().filter(|it| matches!(it, Lane::Stream(_))) {
+        if self.known.dismissed.is_none_or(|earlier| earlier.0 != key || earlier.1 < version) {
+            self.known.dismissed = Some((key, version));
+            self.rewire(local, host);
+        }
+        self.stop_dismissed_writer(local, host);
+    }
+
+    /// Tells the node's writer of any dismissal, from this run or an earlier one.
+    pub fn stop_dismissed_writer(&self, local: &mut Worker<O>, host: &mut dyn Host<O>) {
+        let own = self.known.dismissed.filter(|&(key, _)| key == local.identity.key.public());
+        let Some((_, version)) = own else { return };
+        for lane in lanes(&local.identity.mesh, local.identity.node)
+            .into_iter()
+            .filter(|it| matches!(it, Lane::Stream(_)))
+        {
             offer(
                 lane,
                 Mail::Input(lane, Input::Note(Note::Dismissed(version))),

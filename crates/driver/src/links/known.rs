@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use bytes::Bytes;
 use rankcast_link::Terms;
 use rankcast_protocol::MeshMessage as Message;
-use rankcast_topology::{End, KnownLinks, Link, LinkId, Mesh, NodeId, Wiring};
+use rankcast_topology::{End, KnownLinks, Link, LinkId, Mesh, NodeId, PublicKey, Wiring};
 use rankcast_wire::{Lane, Time, Topic, decode, encode};
 
 use super::search::Search;
@@ -50,6 +50,8 @@ pub struct Known {
     /// Oldest first.
     former: Vec<Former>,
     search: Search,
+    /// As in [`KnownLinks`].
+    pub dismissed: Option<(PublicKey, u64)>,
     next_slot: u32,
     settle_at: Time,
     /// When [`Known::plan`] next has something to change.
@@ -106,9 +108,18 @@ impl Known {
     /// Starts from what an earlier run [saved](Known::to_bytes), under whichever version.
     pub fn new(node: NodeId, mesh: &Mesh, saved: &[u8]) -> Self {
         let (former, search, settle_at, due) = Default::default();
-        let mut links =
-            Self { node, mesh: mesh.clone(), former, search, next_slot: FIRST_FORMER_SLOT, settle_at, due };
         let saved = KnownLinks::from_bytes(saved).filter(|known| known.deployment == mesh.deployment);
+        let dismissed = saved.as_ref().and_then(|known| known.dismissed);
+        let mut links = Self {
+            node,
+            mesh: mesh.clone(),
+            former,
+            search,
+            dismissed,
+            next_slot: FIRST_FORMER_SLOT,
+            settle_at,
+            due,
+        };
         links.retire(saved.map(|known| known.links).unwrap_or_default());
         links
     }
@@ -117,7 +128,7 @@ impl Known {
     pub fn to_bytes(&self) -> Bytes {
         let former = self.former.iter().map(|former| (former.id, former.link.clone()));
         let links = former.chain(self.present()).collect();
-        KnownLinks { deployment: self.mesh.deployment, links }.to_bytes().into()
+        KnownLinks { deployment: self.mesh.deployment, links, dismissed: self.dismissed }.to_bytes().into()
     }
 
     /// Moves to a newer version.

@@ -86,7 +86,7 @@ impl Detector {
 
     pub fn deadline(&self, holder: Option<NodeId>, group: &Group) -> Option<Time> {
         match self.holder {
-            _ if !group.fails_over() => None,
+            _ if !group.replaces(holder) => None,
             Holder::Heard(at) => Some(at + group.failure_timeout(holder) / 2),
             Holder::Missed { until, .. } => Some(until),
             Holder::Silent | Holder::Unfit => None,

@@ -148,7 +148,7 @@ impl Writer {
 
     /// Moves towards a claim of its own, or away from one.
     pub(super) fn stand_by(&mut self, now: Time) {
-        let is_eligible = self.group.fails_over()
+        let is_eligible = self.group.replaces(self.active())
             && self.epoch().is_none()
             && self.group.has_relay()
             && self.reports.present(now, |keeper, _| self.group.link_to(keeper).is_some());

@@ -295,3 +295,12 @@ fn a_standby_on_narrow_links_takes_over_within_a_second_however_many_batches_the
     world.run(ms(800));
     assert!(epoch(world, STANDBY).is_some());
 }
+
+#[test]
+fn the_last_standby_replaces_a_writer_that_is_deleted() {
+    let (world, load) = &mut automatic(3);
+    world.amend(|topology| topology.streams.values_mut().for_each(|stream| _ = stream.sources.remove(0)));
+    world.kill(SOURCE);
+    load.run(1000, world);
+    assert!(epoch(world, STANDBY).is_some() && flows(world, load));
+}

@@ -130,8 +130,11 @@ impl Net {
             Report::TooNarrow(link, mtu) => self.alarm("path_mtu", Some(link), advice::narrow(mtu)),
             Report::Adopted(mesh) => lock(&self.shared.view).mesh = mesh.clone(),
             Report::Beat(links) => self.keep_up(links),
-            Report::Rewired { open, known } => {
-                self.shared.sockets.keep_for(open.iter().map(|&(_, it)| it.clone()).collect(), &self.shared);
+            Report::Rewired { open, unlinked, known } => {
+                let sockets = &self.shared.sockets;
+                // A machine may well have lost such an address.
+                unlinked.iter().for_each(|&address| _ = sockets.bind(address, &self.shared));
+                sockets.keep_for(open.iter().map(|&(_, it)| it.clone()).collect(), &unlinked, &self.shared);
                 self.has_former_link = open.iter().any(|&(slot, _)| is_former(slot));
                 let current = open.into_iter().filter(|&(slot, _)| !is_former(slot));
                 self.outlets = current.map(|(link, outlet)| (link, outlet.clone())).collect();
@@ -147,6 +150,6 @@ impl Net {
 impl Drop for Net {
     /// Frees the ports, as handles may outlive the node.
     fn drop(&mut self) {
-        self.shared.sockets.keep_for(Vec::new(), &self.shared);
+        self.shared.sockets.keep_for(Vec::new(), &Default::default(), &self.shared);
     }
 }

@@ -68,10 +68,17 @@ impl Sockets {
         Ok(first)
     }
 
-    /// Closes the sockets that none of these links uses, and has the workers take up the rest.
-    pub(super) fn keep_for(&self, links: Vec<Arc<Outlet>>, shared: &Shared) {
+    /// Closes the sockets that none of these links uses, but for those at the `unlinked` addresses, and has the workers take up the rest.
+    pub(super) fn keep_for(
+        &self,
+        links: Vec<Arc<Outlet>>,
+        unlinked: &std::collections::BTreeSet<SocketAddr>,
+        shared: &Shared,
+    ) {
         let mut open = lock(&self.open);
-        open.sockets.retain(|(_, socket)| links.iter().any(|link| socket.serves(link.route)));
+        open.sockets.retain(|(_, socket)| {
+            unlinked.contains(&socket.address) || links.iter().any(|link| socket.serves(link.route))
+        });
         open.links = links;
         self.announce(shared);
     }

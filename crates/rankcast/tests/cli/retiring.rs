@@ -88,9 +88,36 @@ fn a_source_that_is_removed_while_it_is_away_with_two_keepers_stops_when_it_retu
     assert!(grid.run("publish standby-1 --id b --timeout 50s", b"b").status.success());
     grid.delivers("receiver-1", "a b");
 
-    // It learns the same again after a restart.
-    grid.kill("source-1");
+    // It knows the same after a restart, with nobody to tell it.
+    grid.kill("source-1 relay-1 relay-2 keeper-3 standby-1");
     grid.start("source-1");
+    is_dismissed(&grid);
+}
+
+#[test]
+fn a_removed_source_stops_though_its_links_had_their_own_addresses_and_it_missed_a_move() {
+    let mut grid = Grid::new();
+    for (relay, port) in [("relay-1", 17410), ("relay-2", 17420)] {
+        let (name, at) = (format!("name = \"source-1--{relay}\""), &grid.address);
+        grid.edit(
+            "topology.toml",
+            &name,
+            &format!("{name}\naddresses = ['{at}:{port}', '{at}:{}']", port + 1),
+        );
+    }
+    grid.ok("topology sign");
+    let others = "relay-1 relay-2 keeper-3 standby-1";
+    start_with_the_last_version(&mut grid, &format!("source-1 keeper-1 keeper-2 monitor {others}"));
+    grid.publish("a");
+    grid.kill(others);
+    for (old, new) in [(":17410", ":17415"), (":17420", ":17425")] {
+        grid.edit("topology.toml", old, new);
+    }
+    grid.ok("topology sign");
+    replace_two_keepers(&grid);
+    remove_the_source(&grid);
+    grid.ok(ORDER);
+    start_with_the_last_version(&mut grid, "relay-1 relay-2");
     is_dismissed(&grid);
 }
 
