@@ -28,7 +28,8 @@ The fourth needs a count as well. A side chooses its era from what it alone know
 | Choose the era by the order's writer | Both sides often name the same writer, and would then always meet |
 | More than 64 eras to leap to | Numbers pass 2^53 at era 512, where JSON's readers round them. That trades a wrong answer after two operators' orders for one after a few ordinary ones |
 | Choose the era by the first keeper that survives on that side, as sides share none | It fails where both have replaced all. And a second order must not land on the other side's first, which takes five leaps that are far apart and no sums of each other: 40 to 80 eras, beside the 64 |
-| Begin at a random number within the era | Its 2^44 numbers last 200 days at a million small batches a second. Each halving of the odds halves that |
+
+We also rejected a random start within the era, wrongly. It is [now built](bugs/log-both-sides-order-one-era.md#offsets-within-the-era), and so is [the hypervisor's word](bugs/log-restored-memory-goes-unseen.md) for the first row.
 
 ## Halts
 
@@ -44,7 +45,24 @@ One more halt looks like the first, and is **not** impossible to end: a power cu
 A node now [notes the move](moved-keepers.md) before it saves the version.
 
 The first table's expected failures are the two `a_restored_keeper_stays_out_though_…` for its first row, two in `put_back.rs` for the second, `keepers_that_are_restored_across_a_split_…` for the third,
-and `the_sides_of_a_split_order_different_eras_…` for the fourth. There, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
+and `an_order_beyond_a_split_gives_up_no_acknowledged_batch` for the fifth. In the fourth, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
+
+## Checked by a second reader (a model)
+
+These too are arguments. Each row has an expected failure in `log/tests/sim`, unless it names another.
+
+| what stays | what was tried against it |
+| --- | --- |
+| An order beyond a split gives up what the old side acknowledged | Its keepers still hold the batches when the sides meet. Under their old numbers they would come after later batches and against a signed notice. Under new ones they would run twice where the old side delivered them, and after the commands that replaced them. An old side that needs the far side's consent halts at every cut |
+| A request that was lost with most disks is sent again | Refusing every id's first offer after an order only moves the choice to a client that knows no more. Receivers could say what they had, but a dead one cannot |
+| Restored disks use a number again, with no witness in reach | Skipping numbers after each power cut, as an order does, gives every subscriber a gap for each sound one. Keeping each epoch's end would let a restarted source stop for a late witness (`put_back.rs`), but only after the number was used, when that witness's receiver has already raised `log_diverged` |
+| A second keeper fails within 3 s, or one stays dead after a power cut | A mark of a clean stop is in any backup taken during one. The kernel's boot id shows that a machine did not restart, and not that its folder was left alone. The writer cannot vouch for a new run, which may have promised a twin under its old one |
+| A named keeper restarts before its era opens | Naming disks would let a backup from before the opening begin the era twice. The command sees the restart, and asks for another order |
+| Most keepers move while stopped | A note of the move is in no backup, and on no disk that was stopped |
+| Expiry stops if no disk will read one entry | Any time limit loses that batch, and those that wait behind it, on a disk that reads again a moment later. `log expire` ends it |
+| An id is refused after 4,096 others | Every checkpoint and promise holds all ids, so some bound stays. Taking a forgotten id would send its retries twice |
+| A writer that stalls for 150 ms is deposed | A stall and a death look alike until it ends, so any timeout has this. One near the promised second would make each real failover as slow. Nothing is lost, and [a duel](bugs/log-slow-syncs-make-sources-duel.md) no longer follows |
+| Publishing halts while a log's nodes are partly of 0.4.0 (`cli/upgrade.rs`) | That release counts votes by rules that [gave numbers two contents](charters.md), and cannot store a charter. To vote with it is to take those rules back |
 
 ## Who is told
 

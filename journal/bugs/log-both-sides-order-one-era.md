@@ -33,3 +33,14 @@ A merge can also halt a working stream, if it brings orders from a side that had
 
 Another tester got era 1 on both sides again, with no `history/`, and with an offline key, where the era is set by hand. The command now also reads format 4's record of new keepers, and `sign` refuses too small a step.
 A damaged old file in `history/` had made the order fail, and now counts as a change (`a_damaged_version_in_the_history_holds_up_no_order`).
+
+## Offsets within the era
+
+A second reader (a model) found the argument against them wrong. It said that each halving of the odds halves an era's numbers. But two sides need only their used numbers not to overlap, and those are few.
+
+From format 6, once a stream has been restarted with other keepers, each of its eras begins 2^42 to 2^43 past its start, by the hash of its order and its keepers' keys. The topology lists those offsets, and a merge keeps both sides'.
+Two sides that choose one era, and commit n batches between them, then share a number once in 2^42 / n times: once in 13,000 after a day at 2,000 a second each. Leaps still keep most sides in different eras, so that one can go on when they meet. They end at era 128, which leaves over 300 orders before numbers pass 2^53, where there were about 13.
+
+**Tests.** `two_sides_that_order_the_same_era_use_different_numbers`, `the_sides_of_a_split_use_different_numbers_…` and `numbers_stay_exact_in_json_…`.
+
+**Cost.** Such an era does not begin at `era` × 2^44 + 1, and has at least half of its numbers. About 12 bytes of topology for each.

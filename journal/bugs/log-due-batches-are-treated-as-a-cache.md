@@ -17,6 +17,6 @@ All new fields follow the end of 0.5.0's messages, so none waits for a topology 
 
 **Tests.** The second half of `log/tests/sim/archiving.rs`, the nemesis's `no_promise_breaks_with_due_batches_…`, and `sim/tests/mesh/keeping.rs`.
 
-**Wrong guesses.** We first counted a keeper that had just come back as left behind, and so expired what it alone held at the moment of its return. Now it is passed over only for what a keeper with half its room or more has let go. Waiting for every silent keeper was rejected: with one of three dead, a heavy stream would block `--from oldest` for ten minutes. We still waited for one with twice the room of the others, until a second tester (a model) showed that a subscriber then loses new batches while it waits. So what no running keeper has room for expires after 10 s of silence, as before. That tester also lost batches by going on while keepers still copied. So `disk_refilled` waits for the copy, and neither `apply` nor an order deletes keepers meanwhile. Only 128 separate runs of lost batches are told of, which is still open.
+**Wrong guesses.** We first counted a keeper that had just come back as left behind, and so expired what it alone held at the moment of its return. Now it is passed over only for what a keeper with half its room or more has let go. Waiting for every silent keeper was rejected: with one of three dead, a heavy stream would block `--from oldest` for ten minutes. We still waited for one with twice the room of the others, until a second tester (a model) showed that a subscriber then loses new batches while it waits. So what no running keeper has room for expires after 10 s of silence, as before. That tester also lost batches by going on while keepers still copied. So `disk_refilled` waits for the copy, and neither `apply` nor an order deletes keepers meanwhile. Later fixes: [the lone holder](log-lone-holder-is-away.md), [the 129th run](log-subscriber-waits-at-the-129th-lost-run.md) and [copying](log-copying-ends-at-a-blip.md).
 
 **Cost.** A new keeper copies the whole archive, using at most a quarter of the time of its link and disk. Complete subscribers wait for a silent keeper that may hold the only copy, until `keep_s` at most, where they used to get a gap after 10 s. Receivers of 0.5.0 do not read the list of lost batches, and wait as before.

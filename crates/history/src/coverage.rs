@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use rankcast_wire::{Seq, era_of, era_start};
+use rankcast_wire::{Seq, era_start};
 
 use crate::historian::span;
 
@@ -21,10 +21,10 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    /// Notes records of these numbers, with these times, in a search for the `wanted` times.
-    pub fn record(&mut self, seqs: &Range<Seq>, walls: &Range<u64>, wanted: &Range<u64>) {
+    /// Notes records of these numbers, of an era that began at `first` and with these times, in a search for the `wanted` times.
+    pub fn record(&mut self, seqs: &Range<Seq>, first: Seq, walls: &Range<u64>, wanted: &Range<u64>) {
         self.recorded.insert(seqs.clone());
-        self.reach(seqs.end);
+        self.reach(first..seqs.end);
         if walls.start < wanted.start {
             self.before = self.before.max(seqs.start);
         }
@@ -33,9 +33,9 @@ impl Coverage {
         }
     }
 
-    /// Notes that its era has used every number below `next`.
-    pub fn reach(&mut self, next: Seq) {
-        self.used.extend(Some(era_start(era_of(next))..next).filter(|seqs| !seqs.is_empty()));
+    /// Notes that an era has used these numbers, from its first on.
+    pub fn reach(&mut self, seqs: Range<Seq>) {
+        self.used.extend(Some(seqs).filter(|seqs| !seqs.is_empty()));
     }
 
     /// The numbers from which an era may have gone on within the span, unknown to the monitor. Only the latest era's end

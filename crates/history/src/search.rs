@@ -8,7 +8,7 @@ use std::{
 
 use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::{Hash, NodeId, StreamId, Topology};
-use rankcast_wire::{Addressees, Seq, decode};
+use rankcast_wire::{Addressees, Seq, decode, first_of_era};
 
 use crate::{
     coverage::Coverage,
@@ -173,14 +173,21 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                     known.nodes.extend(opening.nodes);
                     known.streams.extend(opening.streams);
                 }
-                Label::Commits(stream, seqs, _) if seqs.is_empty() => {
-                    self.coverage.entry(stream).or_default().reach(seqs.end)
-                }
+                Label::Commits(stream, seqs, _) if seqs.is_empty() => self
+                    .coverage
+                    .entry(stream)
+                    .or_default()
+                    .reach(first_of_era(self.topology, stream, seqs.end)..seqs.end),
                 Label::Commits(_, ref all, ref walls) => {
                     let Some((stream, seqs)) = self.recorded(&label) else { continue };
                     let coverage = self.coverage.entry(stream).or_default();
                     let shows_its_first = seqs == *all && !coverage.recorded.contains(&seqs.start);
-                    coverage.record(&seqs, walls, &self.wanted.walls);
+                    coverage.record(
+                        &seqs,
+                        first_of_era(self.topology, stream, seqs.end),
+                        walls,
+                        &self.wanted.walls,
+                    );
                     if shows_its_first {
                         self.found.oldest = Some(self.found.oldest.unwrap_or(u64::MAX).min(walls.start));
                     }
@@ -347,7 +354,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
 
     fn finish(mut self) -> Found {
         for &(stream, next) in &self.wanted.reached {
-            self.coverage.entry(stream).or_default().reach(next);
+            self.coverage.entry(stream).or_default().reach(first_of_era(self.topology, stream, next)..next);
         }
         self.topology.streams.keys().for_each(|&stream| _ = self.coverage.entry(stream).or_default());
         for (&stream, coverage) in &self.coverage {

@@ -262,6 +262,7 @@ impl Group {
             | Message::Sighted(_)
             | Message::Greeting(_)
             | Message::Account(_)
+            | Message::AskReceipts { .. }
             | Message::KeepAlive { .. }
             | Message::Endorsed { .. } => is_source,
             _ => is_member || (is_source && message.is_copying()),

@@ -81,7 +81,7 @@ pub struct Ledger {
 }
 
 /// The part of a ledger that comes last in whatever holds one, where releases up to 0.3.0 neither look nor write.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(bound(deserialize = "T: Default + Deserialize<'de>"))]
 pub struct Annex<T = Vec<RequestTerms>> {
     /// In the order of the publishers.

@@ -157,6 +157,10 @@ pub enum Message {
     KeepAlive { epoch: Epoch, is_fit: bool, stands_in_for: Tail<Option<NodeId>> },
     /// Answers [`Holdings::wants`]: consecutive flights of one epoch follow, maybe none.
     Kept,
+    /// Source to keeper: asks for the latest receipts below this number, which its promise has left out.
+    AskReceipts { before: Seq },
+    /// Answers that with as many as suit the link. There are none once the rest are past the retention time.
+    Receipts { before: Seq, packed: Packed },
 }
 
 /// A source's request for an epoch.
@@ -198,6 +202,10 @@ pub struct Terms {
     pub claimant: u64,
     pub vote: Vote,
     pub oldest: Seq,
+    /// The link had no time for all the receipts. See [`Message::AskReceipts`].
+    pub has_more_receipts: bool,
+    /// The claimant may not hear the peer that has this.
+    pub committed_at_peers: Position,
     pub bequest: Option<Bequest>,
 }
 
@@ -227,12 +235,15 @@ pub struct MoreNews {
     /// See [`Holdings::lost`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<Range<Seq>>,
+    /// The part of [`Holdings::away`] for which subscribers are not to wait.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub away: Vec<Range<Seq>>,
     /// How long its last or its present sync has taken, if that is over a beat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_sync: Option<Duration>,
-    /// It has yet to copy due batches that a peer holds.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_copying: bool,
+    /// See [`rankcast_wire::charter::LogStatus::copying`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copying: Option<Vec<NodeId>>,
 }
 
 /// Word that an epoch's writer owes its place to failovers alone.
@@ -259,9 +270,6 @@ pub struct Gossip {
     pub holdings: Option<Box<Holdings>>,
 }
 
-/// The most runs of numbers in each list of [`Holdings`].
-pub const MAX_RUNS: usize = 128;
-
 /// Which batches a keeper holds from its floor on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -274,7 +282,9 @@ pub struct Holdings {
     pub misses: Vec<NodeId>,
     /// What it lacks, and one of those will have room for if it comes back.
     pub awaits: Vec<Range<Seq>>,
-    /// What no keeper has a copy of any more, though earlier batches are kept.
+    /// What one of those holds, and no active keeper has room for.
+    pub away: Vec<Range<Seq>>,
+    /// What no keeper has a copy of any more, though earlier batches are kept. A long list is told a part at a time.
     pub lost: Vec<Range<Seq>>,
     /// It asks this peer for about so many bytes of the last of these batches.
     pub wants: Option<(Range<Seq>, u64)>,

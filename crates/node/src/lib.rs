@@ -31,6 +31,7 @@ mod node;
 mod porch;
 mod shared;
 mod sizing;
+mod vm_generation;
 pub mod wakes;
 mod worker;
 

@@ -25,6 +25,7 @@ use crate::{
     mailbox::{Mail, Mailbox},
     manager::Watchdog,
     net::Sockets,
+    vm_generation::VmGeneration,
 };
 
 /// What worker 0 last saw, for handles and metrics.
@@ -76,6 +77,10 @@ pub(crate) struct Shared {
     /// Set once the node is ready.
     pub(crate) watchdog: OnceLock<Watchdog>,
     pub(crate) stopped: AtomicBool,
+    /// The machine's when the node started.
+    pub(crate) vm_generation: VmGeneration,
+    /// Notified once that has ended.
+    pub(crate) restored: tokio::sync::Notify,
 }
 
 impl Shared {

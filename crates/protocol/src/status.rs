@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use rankcast_topology::{Format, Mesh, Role};
+use rankcast_topology::{Format, Mesh, NodeId, Role};
 pub use rankcast_wire::charter::DiskStatus;
 use rankcast_wire::{
     LinkFault,
@@ -38,6 +38,9 @@ pub struct Status {
     pub bad_links: Vec<BadLink>,
     /// The links that errors' structure points to.
     pub entry_links: Vec<String>,
+    /// From a node that is no monitor: the keepers that may be running in its reach, going by the links that are down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub linked_keepers: Option<Vec<String>>,
     /// The nodes that it knows of.
     pub nodes: Vec<NodeStatus>,
 }
@@ -137,9 +140,10 @@ pub struct Log {
     /// A keeper's own disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
-    /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub copying: bool,
+    /// The keepers that have yet to copy batches past the retention time, each with the peers that hold all of those.
+    /// A keeper speaks only for itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub copying: BTreeMap<String, Vec<String>>,
     /// The writer's topology version, once it has committed all that was numbered under earlier ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed_version: Option<u64>,
@@ -156,9 +160,10 @@ pub struct Seats {
 
 impl Log {
     pub(crate) fn new(
-        LogStatus { era, charter, runs, read_only, disk, is_copying, committed_version }: &LogStatus,
+        LogStatus { era, charter, runs, read_only, disk, copying, committed_version }: &LogStatus,
         mesh: &Mesh,
     ) -> Self {
+        let names = |nodes: &[NodeId]| nodes.iter().map(|&node| mesh.node_name(node)).collect();
         let seats = charter.iter().flat_map(Charter::lists).map(|seats| Seats {
             need: seats.need,
             runs: seats.runs.iter().map(|(&node, run)| (mesh.node_name(node), run.id)).collect(),
@@ -167,9 +172,9 @@ impl Log {
             era: *era,
             writer: charter.as_ref().map(|charter| mesh.node_name(charter.writer)),
             seats: seats.collect(),
-            read_only: read_only.iter().map(|&node| mesh.node_name(node)).collect(),
+            read_only: names(read_only),
             disk: *disk,
-            copying: *is_copying,
+            copying: copying.iter().map(|(&node, peers)| (mesh.node_name(node), names(peers))).collect(),
             committed_version: *committed_version,
             runs: runs.iter().map(|(&node, &run)| (mesh.node_name(node), run)).collect(),
         }

@@ -27,7 +27,9 @@ mod wait;
 
 use std::{
     io,
+    os::unix::process::CommandExt,
     path::Path,
+    process::Command,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -51,6 +53,7 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     rankcast_heap::set_up(rankcast_node::doctor::heap_to_prepare(&opened.mesh, opened.node))?;
     // The node locks its folder, so the socket is ours from here until the node stops.
     let node = rankcast_node::start(opened, hooks)?;
+    let mut is_restored = false;
     let served = runtime.block_on(async {
         let console = match &console {
             Some(console) => rankcast_console::bind(console, folder, node.handle()).await?,
@@ -63,10 +66,19 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
             served = listeners.serve(node.handle()) => served,
             served = console => Ok(served?),
             () = stop => Ok(()),
+            () = node.restored() => {
+                is_restored = true;
+                Ok(())
+            }
         }
     });
     drop(runtime);
     node.stop();
+    if is_restored {
+        let mut args = std::env::args_os();
+        let error = Command::new("/proc/self/exe").arg0(args.next().unwrap_or_default()).args(args).exec();
+        anyhow::bail!("the machine was loaded from a snapshot, and the node cannot start anew: {error}");
+    }
     served
 }
 

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Format, NodeId, PublicKey, StreamId, Topology};
 
+/// An offset is from this to twice this, which leaves an era half of its numbers. Two sides that each commit a billion
+/// batches in one era then overlap once in 2,000 times.
+const LEAST_OFFSET: u64 = 1 << 42;
+
 /// How a stream's members have changed since the version that gave it its era. New ones know nothing of its numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Turnover {
@@ -35,6 +39,41 @@ impl Topology {
             (turnover != unchanged).then_some((id, turnover))
         };
         self.additions.past.streams.turnover = self.streams.iter().filter_map(of).collect();
+        self.record_era_offsets(previous);
+    }
+
+    /// Two sides of a split can both begin an era only if one has changed its keepers. From then on, each era of that
+    /// stream begins at a number that the hash of its order and its keepers chooses.
+    fn record_era_offsets(&mut self, previous: &Self) {
+        let mut offsets = previous.extensions.era_offsets.clone();
+        for (&id, stream) in self.streams.iter().filter(|_| self.format >= Format::Six) {
+            let founders = Vec::from_iter(self.order(id).into_iter().flat_map(|it| it.seats.keys().copied()));
+            if previous.streams.get(&id).is_some_and(|before| before.era < stream.era)
+                && (offsets.iter().any(|it| it.0 == id) || self.has_other_founders(previous, id, &founders))
+            {
+                let keys = Vec::from_iter(stream.keepers.iter().map(|&keeper| self.key(keeper)));
+                let order =
+                    postcard::to_stdvec(&(stream.era, self.order(id), keys)).expect("it always encodes");
+                let hash = u64::from_le_bytes(blake3::hash(&order).as_bytes().as_chunks().0[0]);
+                offsets.insert((id, stream.era, LEAST_OFFSET + hash % LEAST_OFFSET));
+            }
+        }
+        self.extensions.era_offsets = offsets;
+    }
+
+    /// How far into an era a stream's numbers begin, if not at its start. After a merge there may be one for each side.
+    pub fn era_offsets(&self, id: StreamId, era: u16) -> impl Iterator<Item = u64> {
+        self.extensions.era_offsets.range((id, era, 0)..=(id, era, u64::MAX)).map(|&(.., offset)| offset)
+    }
+
+    /// Whether this version's keepers or an order's `founders` are others than the era in `previous` was given to.
+    /// Those may be running beyond a split, and be given an order there.
+    pub fn has_other_founders(&self, previous: &Self, id: StreamId, founders: &[NodeId]) -> bool {
+        let listed = &self.streams[&id].keepers;
+        previous.has_new_keepers(id)
+            || listed.len() != previous.streams[&id].keepers.len()
+            || listed.iter().any(|&keeper| !previous.lists_keeper(id, keeper, self))
+            || founders.iter().any(|founder| !listed.contains(founder))
     }
 
     /// Whether a keeper has joined a stream, or taken a new key, in its present era.
@@ -49,7 +88,9 @@ impl Topology {
 
     /// Whether the two sides of a split have each given an order, and chosen the same era.
     pub(crate) fn shares_era_with_another_order(&self, id: StreamId, other: &Self) -> bool {
-        self.order(id).zip(other.order(id)).is_some_and(|(own, theirs)| own != theirs)
+        let offset = |side: &Self| side.era_offsets(id, side.streams.get(&id)?.era).max();
+        (self.order(id).zip(other.order(id)).is_some_and(|(own, theirs)| own != theirs)
+            || offset(self) != offset(other))
             && other.stream_named(&self.stream_name(id)) == Some(id)
             && self.streams.get(&id).map(|own| own.era) == Some(other.streams[&id].era)
     }
@@ -61,6 +102,8 @@ impl Topology {
         let Some(namesake) = other.stream_named(&self.streams[&id].name) else { return };
         let is_passed = namesake != id || self.shares_era_with_another_order(id, other);
         let era = other.streams[&namesake].era.saturating_add(is_passed.into());
+        let theirs = other.extensions.era_offsets.iter().filter(|it| it.0 == id && namesake == id);
+        self.extensions.era_offsets.extend(theirs);
         if era <= self.streams[&id].era {
             return;
         }

@@ -87,6 +87,9 @@ pub struct Extensions {
     /// Who its nodes were in earlier versions.
     #[serde(skip_serializing_if = "is_default")]
     pub identities: crate::Identities,
+    /// See [`Topology::era_offsets`](crate::Topology::era_offsets).
+    #[serde(skip_serializing_if = "is_default")]
+    pub era_offsets: BTreeSet<(StreamId, u16, u64)>,
 }
 
 /// Who replaces a stream's writer when that has failed.

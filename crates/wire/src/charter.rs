@@ -219,9 +219,10 @@ pub struct LogStatus {
     /// A keeper's own disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
-    /// A keeper has yet to copy batches past the retention time that a peer holds. From a source, every listed one has.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_copying: bool,
+    /// The keepers that have yet to copy batches past the retention time, each with the peers that hold all of those.
+    /// A keeper speaks only for itself.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub copying: BTreeMap<NodeId, Vec<NodeId>>,
     /// The writer's topology version, once it has committed all that was numbered under earlier ones.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub committed_version: Option<u64>,

@@ -17,6 +17,7 @@ mod message;
 pub mod moves;
 mod outbox;
 pub mod receipt;
+mod runs;
 mod slips;
 pub mod taken;
 mod time;
@@ -31,7 +32,7 @@ pub use flight::{
     Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader, Generation,
     GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS,
     MAX_PUBLISHER_BYTES, Packed, Packer, Record, RequestTerms, Seal, Seq, TEMPORARY_PUBLISHER, batch_hash,
-    era_of, era_start, loaded_gap, request_fingerprint,
+    era_of, era_start, first_of_era, loaded_gap, request_fingerprint,
 };
 pub use identity::Identity;
 pub use lineage::{History, Lineage, conflict, saved_history};
@@ -40,5 +41,6 @@ pub use message::{
 };
 pub use outbox::{Action, Outbox};
 pub use rankcast_topology::{MAX_BATCH_BYTES, SEAL_BYTES};
+pub use runs::{MAX_RUNS, some_runs};
 pub use slips::Slips;
 pub use time::{Time, earliest};

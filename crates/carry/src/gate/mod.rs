@@ -21,7 +21,7 @@ use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
 use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, StreamId};
-use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, era_of, era_start};
+use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era};
 
 pub use self::window::FlightId;
 use self::{
@@ -429,7 +429,8 @@ impl Gate {
     pub fn committed(&mut self, next: Seq, switch: &Switch, now: Time) {
         self.lateness.committed(next, now);
         // The numbers that a new era leaps over were never sent.
-        let known = self.committed.map_or(next, |known| known.max(era_start(era_of(next))));
+        let known =
+            self.committed.map_or(next, |known| known.max(first_of_era(&self.mesh, self.stream, next)));
         let rate = self.mesh.streams.get(&self.stream).map_or(0, |stream| stream.rate.into());
         let news = next.saturating_sub(known).min(MAX_EXPECTED.max(rate));
         self.committed = self.committed.max(Some(next));

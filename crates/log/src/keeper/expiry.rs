@@ -96,7 +96,8 @@ impl Replica {
         if keeps {
             self.take_stock(bound, group, out);
         } else {
-            (self.oldest, self.stock.own) = (due, None);
+            // The writer may have a later version, with a longer `keep_s`. So only a full disk expires anything here.
+            (self.oldest, self.stock.own) = (self.oldest.max(self.store.freed().min(due)), None);
         }
 
         self.retention.lingering.push_back((now + LINGER, self.retention.floor));
@@ -115,6 +116,9 @@ impl Replica {
             if rank(self) == self.retention.aged {
                 let due = self.store.age(BEAT, group.mesh.retention).unwrap_or(0);
                 self.retention.due = self.retention.due.max(due);
+                if group.mesh.keep(group.id) == group.mesh.retention {
+                    self.oldest = self.oldest.max(self.retention.due);
+                }
             }
         }
         self.retention.aged = rank(self);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankcast_topology::{NodeId, Tagged};
-use rankcast_wire::{Epoch, Outbox, Time};
+use rankcast_wire::{Epoch, Outbox, Seq, Time};
 
 use super::{
     detector::Detector,
@@ -24,6 +24,12 @@ const UNPACKED_RECEIPTS: usize = 4096;
 /// Any other is told of more only as far as its link carries them in this time, since a failover waits for the promise.
 const PROMISE_TIME: Duration = Duration::from_millis(300);
 const PACKED_BYTES: u64 = 16;
+
+/// How many receipts the link to a source carries in that time.
+fn fitting_receipts(source: NodeId, group: &Group) -> usize {
+    let crossing = group.slowest_crossing(REMEMBERED as u64 * PACKED_BYTES, &[source]);
+    ((REMEMBERED as f64 * PROMISE_TIME.div_duration_f64(crossing)) as usize).clamp(1, REMEMBERED)
+}
 
 /// A claim that this process has granted.
 #[derive(Clone, Copy)]
@@ -164,12 +170,25 @@ impl Replica {
         lists.all(|seats| seats.runs.keys().filter(holds).count() + seats.need > seats.runs.len())
     }
 
+    /// Answers [`Message::AskReceipts`], if it has come that far.
+    pub fn tell_receipts(&self, source: NodeId, before: Seq, group: &Group, out: &mut Outbox) {
+        let index = self.store.index();
+        if before <= index.at(self.commit).1 {
+            let receipts = index.receipts(index.before(before) + 1).skip_while(|&(seq, _)| seq >= before);
+            let packed = Packed::new(receipts.take(fitting_receipts(source, group)));
+            group.send(source, &Message::Receipts { before, packed }, out);
+        }
+    }
+
     /// Sends the promise that is due, if its fence is synced and no lease stands in the way.
     pub fn promise(&mut self, group: &Group, out: &mut Outbox) {
         let Some(grant) = self.fencing.grant.filter(|grant| !grant.is_promised) else { return };
         let is_synced =
             self.is_sound() && self.store.synced().is_some_and(|state| state.fence == grant.fence);
         let Some(source) = grant.fence.source.filter(|_| is_synced) else { return };
+        if self.must_salvage(group, out.now) {
+            return;
+        }
         let is_leased = self.fencing.marked.is_some_and(|at| out.now < at + LEASE);
         if is_leased
             && !self.fencing.acquaintances.is_familiar(source, grant.claimant, out.now)
@@ -181,10 +200,8 @@ impl Replica {
         // what is known to be committed.
         let (index, epoch) = (self.store.index(), grant.fence.epoch);
         let upto = if era(index.tip().epoch) < era(epoch) { self.commit } else { index.tip().index };
-        let crossing = group.slowest_crossing(REMEMBERED as u64 * PACKED_BYTES, &[source]);
-        let fitting = (REMEMBERED as f64 * PROMISE_TIME.div_duration_f64(crossing)) as usize;
         let (plain, packed) = if grant.unpacks {
-            (0, fitting.clamp(UNPACKED_RECEIPTS, REMEMBERED))
+            (0, fitting_receipts(source, group).max(UNPACKED_RECEIPTS))
         } else {
             (UNPACKED_RECEIPTS, 0)
         };
@@ -194,6 +211,9 @@ impl Replica {
             claimant: grant.claimant,
             vote: self.vote_upto(upto),
             oldest: self.oldest,
+            has_more_receipts: (1..REMEMBERED).contains(&packed)
+                && index.receipts(upto).nth(packed).is_some(),
+            committed_at_peers: self.committed_at_peers(out.now),
             bequest: self.store.bequest().cloned(),
         };
         let promise = Promise {

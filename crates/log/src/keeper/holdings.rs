@@ -1,19 +1,20 @@
 //! Which batches past the retention time each keeper holds, and which are gone from all.
 //!
 //! A batch is given up only on the word of every keeper and spare. One that is silent is done without once it has lost
-//! its seat and all the others miss it, except for what it was last known to hold and another has room for.
+//! its seat and all the others miss it, except for what it was last known to hold. Subscribers wait for that if another
+//! keeper has room for it. If none has, they would lose later batches meanwhile, so they get a notice until it is back.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
-use rankcast_topology::NodeId;
-use rankcast_wire::{Outbox, Seq, Time};
+use rankcast_topology::{Format, NodeId};
+use rankcast_wire::{MAX_RUNS, Outbox, Seq, Time, era_start, some_runs};
 
 use super::replica::{Peer, Replica};
 use crate::{
     epoch::era,
     group::{Group, SILENCE},
-    message::{Holdings, MAX_RUNS},
+    message::Holdings,
 };
 
 /// A peer is missed after this long, which covers a restart.
@@ -27,6 +28,8 @@ pub struct Stock {
     peers: BTreeMap<NodeId, (Seq, Option<Holdings>)>,
     /// See [`Holdings::lost`].
     lost: RangeSet<Seq>,
+    /// See [`crate::message::MoreNews::away`].
+    away: RangeSet<Seq>,
     started: Time,
 }
 
@@ -40,7 +43,7 @@ fn set_of(run: Range<Seq>) -> RangeSet<Seq> {
 
 impl Stock {
     pub fn new(now: Time) -> Self {
-        Self { own: None, peers: BTreeMap::new(), lost: RangeSet::new(), started: now }
+        Self { own: None, peers: BTreeMap::new(), lost: RangeSet::new(), away: RangeSet::new(), started: now }
     }
 
     pub fn hear(&mut self, peer: NodeId, floor: Seq, holdings: Option<Holdings>) {
@@ -51,7 +54,11 @@ impl Stock {
     }
 
     pub fn lost(&self) -> Vec<Range<Seq>> {
-        self.lost.iter().take(MAX_RUNS).cloned().collect()
+        self.lost.iter().cloned().collect()
+    }
+
+    pub fn away(&self) -> Vec<Range<Seq>> {
+        self.away.iter().take(MAX_RUNS).cloned().collect()
     }
 
     /// Whether a peer answers [`Holdings::wants`].
@@ -81,11 +88,21 @@ impl Stock {
 }
 
 impl Replica {
+    /// The due batches that it has room for and lacks, and that have not been given up.
+    pub fn lacks(&self) -> RangeSet<Seq> {
+        let mut lacks = self.store.lacks(self.retention.floor.max(self.oldest));
+        remove_all(&mut lacks, self.stock.lost.iter().cloned());
+        lacks
+    }
+
+    pub fn heard_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, peer)| now.since(peer.heard) < SILENCE).map(|(&node, _)| node)
+    }
+
     /// Works out what it holds in a log of at most `room` bytes, and gives up what nobody does. It is called at each beat.
     pub fn take_stock(&mut self, room: u64, group: &mut Group, out: &mut Outbox) {
         let (now, floor) = (out.now, self.retention.floor);
-        let mut lacks = self.store.lacks(floor);
-        remove_all(&mut lacks, self.stock.lost.iter().cloned());
+        let lacks = self.lacks();
         let missing = &lacks | &set_of(self.oldest..floor);
         let last_heard = |peer| self.peers.get(&peer).map_or(self.stock.started, |peer| peer.heard);
         let misses = Vec::from_iter(group.peers().filter(|&peer| now.since(last_heard(peer)) >= ABSENCE));
@@ -99,20 +116,38 @@ impl Replica {
         for peer in misses.iter().copied().filter(is_of_era) {
             awaits.extend(self.stock.kept_by(peer, &floors).intersection(&missing));
         }
-        // A subscriber that waited where no active keeper has room would lose the later batches meanwhile.
         let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
+        // Receivers of release 0.5.0 take no notice but that of expiry.
+        let away = &awaits & &set_of(0..if group.mesh.format >= Format::Six { roomless } else { 0 });
+        let away = away.into_iter().take(MAX_RUNS).collect();
+        // One that this run has never heard may hold all that this keeper never had.
+        if misses.iter().any(|peer| !self.peers.contains_key(peer)) {
+            let mut uncopied = lacks.clone();
+            remove_all(&mut uncopied, self.store.damaged().chain(Some(0..era_start(group.stream.era))));
+            awaits.extend(uncopied);
+        }
         remove_all(&mut awaits, Some(0..roomless));
         let mut awaits = Vec::from_iter(awaits);
         if awaits.len() > MAX_RUNS {
             awaits[MAX_RUNS - 1].end = Seq::MAX;
             awaits.truncate(MAX_RUNS);
         }
-        let (next, lacks) = (self.store.index().at(u64::MAX).1, lacks.into_iter().take(MAX_RUNS).collect());
-        let own = Holdings { next, lacks, room, misses, awaits, lost: Vec::new(), wants: None };
+        let (next, lacks) = (self.store.next_held(), lacks.into_iter().take(MAX_RUNS).collect());
+        let own = Holdings { next, lacks, room, misses, awaits, away, lost: Vec::new(), wants: None };
 
-        let gone = self.gone(missing, &own, &floors, group, now).unwrap_or_default();
-        self.give_up(gone, roomless, group, out);
-        self.stock.own = Some(Holdings { lost: self.stock.lost(), ..own });
+        if let Some(mut gone) = self.gone(missing.clone(), &own, &floors, group, now) {
+            let words = self.heard_peers(now).filter_map(|peer| self.stock.holdings(peer)).chain([&own]);
+            let away = words.flat_map(|word| &word.away).filter(|run| !run.is_empty());
+            self.stock.away = &gone & &RangeSet::from_iter(away.cloned());
+            remove_all(&mut gone, self.stock.away.iter().cloned());
+            self.give_up(gone, roomless, group, out);
+        } else {
+            let mut away = &self.stock.away & &missing;
+            remove_all(&mut away, self.heard_peers(now).flat_map(|peer| self.stock.held_by(peer, 0)));
+            self.stock.away = away;
+            self.give_up(RangeSet::new(), roomless, group, out);
+        }
+        self.stock.own = Some(Holdings { lost: some_runs(&self.stock.lost(), now), ..own });
     }
 
     /// Whether a peer follows the log and serves it, unlike a spare in reserve or a keeper that is left behind.

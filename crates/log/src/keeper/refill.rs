@@ -55,8 +55,12 @@ impl Replica {
             .collect()
     }
 
-    pub fn is_refilling(&self, group: &Group, now: Time) -> bool {
-        !self.supplies(group, now).is_empty()
+    /// If it lacks due batches that it has room for and that are not given up: the peers in reach that hold them all.
+    pub fn copying(&self, group: &Group, now: Time) -> Option<Vec<NodeId>> {
+        let lacks = Some(self.lacks())
+            .filter(|it| !it.is_empty() && self.stock.own.is_some() && self.is_wanted(group, now))?;
+        let holds_all = |peer: &NodeId| &self.stock.held_by(*peer, 0) & &lacks == lacks;
+        Some(self.heard_peers(now).filter(holds_all).collect())
     }
 
     /// Asks the next peer in turn, if that is due.

@@ -70,8 +70,8 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(label: Label, loaded: Loaded, mut rng: ChaCha8Rng, out: &mut Outbox) -> Self {
-        let (State { run, sound, fence, commit, oldest, .. }, now) = (loaded.state, out.now);
-        let commit = if loaded.index.holds(commit) { commit.index } else { 0 };
+        let (State { run, sound, fence, oldest, .. }, now) = (loaded.state, out.now);
+        let commit = loaded.commit();
         let retention = Retention::new(oldest, loaded.index.base().next, now);
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
@@ -168,7 +168,9 @@ impl Replica {
             }
             Message::Kept => self.take_kept(from, rest, group, out),
             Message::Endorsed { ticket, headers } => self.reads.endorsing.take(ticket, headers, group, out),
+            Message::AskReceipts { before } => self.tell_receipts(from, before, group, out),
             Message::Promise(_)
+            | Message::Receipts { .. }
             | Message::Report(..)
             | Message::Endorse { .. }
             | Message::KeepAlive { .. } => out.count(Counter::Malformed, 1),
@@ -436,6 +438,7 @@ impl Replica {
             self.store.cut_fork(self.commit);
             self.tenure.renew(&mut self.rng, out);
         }
+        self.salvage(group, out);
         self.weigh_doubt(group, out);
         self.take_seat(group, out);
         let state = State {

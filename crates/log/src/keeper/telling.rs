@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rankcast_topology::{NodeId, Tail};
-use rankcast_wire::{Outbox, Seq, Time};
+use rankcast_wire::{Outbox, Seq, Time, some_runs};
 
 use super::replica::Replica;
 use crate::{
@@ -85,7 +85,7 @@ impl Replica {
         news.has_relay |=
             self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
         let slow_sync = Some(BEAT * self.store.sync_beats()).filter(|&time| time > BEAT);
-        let is_copying = self.is_refilling(group, out.now);
+        let copying = self.copying(group, out.now);
         // A source that is not heard here could not take its stream back, and would only depose the writer.
         let stand_in =
             self.fencing.stand_in.filter(|it| it.home != to || self.fencing.detector.hears(to, out.now));
@@ -94,7 +94,13 @@ impl Replica {
             &Message::Report(
                 report,
                 Some(news),
-                Tail(MoreNews { stand_in, lost: self.stock.lost(), slow_sync, is_copying }),
+                Tail(MoreNews {
+                    stand_in,
+                    lost: some_runs(&self.stock.lost(), out.now),
+                    away: self.stock.away(),
+                    slow_sync,
+                    copying,
+                }),
             ),
             out,
         );

@@ -15,7 +15,7 @@ use rankcast_wire::{
 
 use super::{doubt::Doubt, replica::Replica};
 use crate::{
-    epoch::era,
+    epoch::{Position, era},
     group::{Group, SILENCE},
     sighting::Sighting,
 };
@@ -190,7 +190,13 @@ impl Replica {
     /// Whether a peer knows more to be committed than this keeper has synced.
     pub fn lags(&self, now: Time) -> bool {
         let tip = self.store.synced().map(|state| state.tip).unwrap_or_default();
-        self.peers.values().any(|peer| peer.state.commit > tip && now.since(peer.heard) < SILENCE)
+        self.committed_at_peers(now) > tip
+    }
+
+    /// The most that a peer which is heard knows to be committed.
+    pub fn committed_at_peers(&self, now: Time) -> Position {
+        let heard = self.peers.values().filter(|peer| now.since(peer.heard) < SILENCE);
+        heard.map(|peer| peer.state.commit).max().unwrap_or_default()
     }
 
     fn stand(&mut self, standing: Standing, group: &mut Group, out: &mut Outbox) {
@@ -210,7 +216,7 @@ impl Replica {
 
     /// Operators replace the next disk on this word, so it waits for the due batches too.
     pub fn tell_of_refill(&mut self, group: &mut Group, out: &mut Outbox) {
-        if self.tenure.is_refill_untold && !self.is_refilling(group, out.now) {
+        if self.tenure.is_refill_untold && self.copying(group, out.now).is_none() {
             self.tenure.is_refill_untold = false;
             let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);

@@ -71,7 +71,10 @@ impl Span {
                 && entry.at.epoch == self.epoch
             {
                 picked.split_off(&seqs.start);
-                picked.insert(seqs.start, (seqs, frame));
+                // The span ends with its last flight, so one with those numbers that lies before has been replaced.
+                if seqs.end < self.seqs.end || bytes.is_empty() {
+                    picked.insert(seqs.start, (seqs, frame));
+                }
             }
         }
         picked.into_values().collect()
@@ -185,9 +188,10 @@ mod tests {
     }
 
     #[test]
-    fn a_span_yields_the_entry_that_replaced_another() {
+    fn a_span_yields_the_entry_that_replaced_another_and_neither_if_that_is_damaged() {
         let stored = [flight(1, 1, 0), flight(2, 2, 0), flight(1, 2, 0), flight(1, 2, 1)];
         assert_eq!(pick(&stored, |_| {}), [flight(1, 1, 0), flight(1, 2, 1)]);
+        assert_eq!(pick(&stored, |bytes| *bytes.last_mut().unwrap() ^= 1), [flight(1, 1, 0)]);
     }
 
     #[test]

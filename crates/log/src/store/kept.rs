@@ -68,7 +68,12 @@ impl Store {
         lacks
     }
 
-    /// The same, with those that it may be unable to read.
+    /// The archived batches that it has held, and whose bytes are bad.
+    pub fn damaged(&self) -> impl Iterator<Item = Range<Seq>> {
+        self.faults.damaged.iter().cloned()
+    }
+
+    /// Those that it lacks, with those that it may be unable to read.
     pub fn wants(&self, floor: Seq) -> RangeSet<Seq> {
         let mut wants = &self.lacks(floor) | &self.faults.suspect;
         wants.remove(0..floor.max(1));

@@ -9,6 +9,7 @@ mod load;
 mod patches;
 mod reclaim;
 mod reindex;
+mod salvage;
 mod seal;
 mod segment;
 mod tally;
@@ -33,6 +34,7 @@ use rankcast_wire::{
     encode,
 };
 use reindex::Reindex;
+use salvage::Salvage;
 use seal::{Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
@@ -136,6 +138,7 @@ pub struct Store {
     needs: u64,
     archive: Archive,
     patches: Patches,
+    salvage: Option<Salvage>,
     faults: Faults,
     /// A full disk has made it let go of all below this number, since the keeper last looked.
     pub shed: Option<Seq>,
@@ -194,6 +197,7 @@ impl Store {
             needs: loaded.needs,
             archive: loaded.archive,
             patches: loaded.patches,
+            salvage: loaded.salvage,
             faults: Faults::default(),
             shed: None,
             lacks_room: false,
@@ -424,6 +428,7 @@ impl Store {
             self.retry = Some(Time::NEVER);
             return out.disk(token::LOAD, Op::Sync { file: self.label.file(self.synced_end.0) });
         }
+        self.review_salvage(self.synced.unwrap_or(self.loaded).commit, state.oldest, out);
         let begin = self.active.as_ref().is_none_or(|active| self.is_spent(active, out.now));
         if !self.waiting.is_empty() || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged())) {
             self.write(state, out);
@@ -530,6 +535,7 @@ impl Store {
             // Nothing since the last sync can be trusted, or was told to anyone.
             self.cut(self.synced_entries);
             self.waiting.clear();
+            self.salvage.iter_mut().for_each(|salvage| salvage.is_unsaved = true);
             (self.active, self.waiting_bytes, self.listed) = (None, 0, self.listed.min(self.synced_listed));
             let before = self.bytes();
             (self.retry, self.lacks_room) = (Some(out.now + RETRY_GAP), is_full(&error));

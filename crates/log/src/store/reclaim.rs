@@ -68,6 +68,11 @@ impl Store {
         self.lacks_room && self.first_archived().is_none() && self.patches.copied_bytes() == 0
     }
 
+    /// The number below which it has freed entries while it could not record their expiry.
+    pub fn freed(&self) -> Seq {
+        self.tally.freed()
+    }
+
     /// The bytes of all its files.
     pub fn bytes(&self) -> u64 {
         self.lengths.values().sum::<u64>() + self.patches.copied_bytes()
@@ -93,6 +98,7 @@ impl Store {
             .map(|reindex| reindex.first_segment)
             .chain(self.archive.first_segment())
             .chain(self.patches.first_segment())
+            .chain(self.salvage.iter().flat_map(|salvage| salvage.segments()))
             .min()
     }
 
@@ -163,7 +169,9 @@ impl Store {
     /// Frees what failed writes have left, and what has expired below segment `needs`.
     pub(super) fn make_room(&mut self, needs: u64, out: &mut Outbox) {
         self.remove_unneeded(0, out);
-        for segment in Vec::from_iter(self.segments.range(self.synced_end.0 + 1..).map(|(&it, _)| it)) {
+        let last =
+            self.salvage.iter().flat_map(|salvage| salvage.segments()).fold(self.synced_end.0, u64::max);
+        for segment in Vec::from_iter(self.segments.range(last + 1..).map(|(&it, _)| it)) {
             self.remove(segment, out);
         }
         // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,

@@ -367,6 +367,8 @@ impl Writer {
         let mandate = roll.decide(&votes);
         let founds = matches!(mandate, Some(Mandate::Found(_)));
         let committed = self.reports.committed(if founds { self.candidacy.ordered_at } else { out.now });
+        let at_peers = promises.values().filter(|_| founds).map(|promise| promise.terms.committed_at_peers);
+        let committed = at_peers.fold(committed, Ord::max);
         let is_whole = promises.values().any(|promise| promise.ledger.at >= committed);
         let (charter, may_be_put_back) = match mandate.filter(|_| is_whole) {
             Some(Mandate::Continue(charter)) => {
@@ -395,7 +397,8 @@ impl Writer {
         self.candidacy.tried.insert(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
         let flights = history ^ terms.vote.charter.as_deref().map_or(0, salt);
-        let next = ledger.next.max(era_start(era(epoch)));
+        let offset = self.group.mesh.era_offsets(self.group.id, era(epoch)).max().unwrap_or(0);
+        let next = ledger.next.max(era_start(era(epoch)).saturating_add(offset));
         if next < self.acknowledged {
             return self.lose_log(out);
         }
@@ -420,14 +423,17 @@ impl Writer {
         self.candidacy.until = out.now + self.candidacy.span;
         ledger.apply(&Step { epoch, next, receipts: Default::default(), history });
         let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
-        let (pipeline, register) = (
+        let incomplete_below = receipts.last().map(|&(seq, _)| seq).filter(|_| terms.has_more_receipts);
+        let (pipeline, mut register) = (
             Pipeline::open(epoch, adopted, Histories { entries: history, flights }, next, electorate),
             Register::new(ledger, receipts, is_restarted, self.succession.epoch),
         );
+        register.incomplete_below = incomplete_below;
         self.role = Role::Leading(Box::new(Lead {
             pipeline,
             seating: Seating::default(),
             register,
+            earlier_receipts: Default::default(),
             boarding: None,
             may_be_put_back,
             slowest_sync: Duration::ZERO,

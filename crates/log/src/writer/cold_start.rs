@@ -79,18 +79,24 @@ impl Writer {
         self.candidacy.claimed == 0 && self.reports.present(now, |_, report| report.echo.is_none())
     }
 
-    /// Whether it would go on with a log that only the mesh can vouch for. An order begins new numbers.
+    /// Whether it would go on with a log that only the mesh can vouch for. An order begins new numbers. Keepers with no
+    /// log may have lost it, unless an order names their runs.
     fn needs_witness(&self, now: Time) -> bool {
+        let is_ordered =
+            self.group.mesh.order(self.group.id).is_some_and(|it| it.seats.values().any(Option::is_some));
         self.candidacy.cold_start.needs_relay
             && self.group.mesh.format >= Format::Six
-            && self.reports.opening.is_some_and(|epoch| epoch > era_floor(self.group.stream.era))
+            && self
+                .reports
+                .opening
+                .is_some_and(|epoch| epoch > era_floor(self.group.stream.era) || (epoch == 0 && !is_ordered))
             && self.is_cold(now)
     }
 
     /// Why it claims nothing, if no witness can have been heard and no operator has asked it to.
     pub(super) fn lacks_witness(&self, now: Time) -> Option<String> {
         (self.candidacy.cold_start.linked.is_none() && self.takeovers.is_empty() && self.needs_witness(now)).then(|| {
-            "the keepers have restarted, and no relay is in reach to show whether their disks have gone back in time. \
+            "the keepers have just started, and no relay is in reach to show whether their disks have lost batches. \
              Start a relay or mend its links, or else run `rankcast log restart`".into()
         })
     }

@@ -9,11 +9,11 @@ use std::{
 };
 
 use rangemap::RangeSet;
-use rankcast_wire::{Seq, Time, earliest};
+use rankcast_wire::{MAX_RUNS, Seq, Time, earliest};
 
 use crate::{
     group::{BEAT, Group, SILENCE},
-    message::{Ages, MAX_RUNS, MAX_STAMPS},
+    message::{Ages, MAX_STAMPS},
 };
 
 /// A writer rounds the times of its own acknowledgements up to this.
@@ -96,7 +96,7 @@ impl Expiry {
     }
 
     pub fn lost(&self) -> Vec<Range<Seq>> {
-        self.lost.iter().take(MAX_RUNS).cloned().collect()
+        self.lost.iter().cloned().collect()
     }
 
     /// `oldest` and `due`.

@@ -335,6 +335,12 @@ fn objection(
             (format!("request {request} was already sent with {other}; go on from the last request"), false)
         }
         Standing::Logged(Some((seq, ..))) => return Some((committed(Some(seq)), seq + 1)),
+        Standing::Logged(None) if register.incomplete_below.is_some() => {
+            return Some((
+                unknown("the source has yet to learn this request's number from its keepers".into()),
+                0,
+            ));
+        }
         Standing::Logged(None) => return Some((Answer::Outcome(Outcome::Unchecked), ledger.next)),
         Standing::Forgotten => (forgotten(request), false),
         _ if ledger.has_displaced(publisher) => (displaced(publisher), false),

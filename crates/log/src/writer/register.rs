@@ -38,9 +38,12 @@ pub struct Register {
     pub is_restarted: bool,
     /// See [`rankcast_wire::api::Term::succeeded`].
     pub succeeded: Epoch,
+    /// The receipts below this number have yet to come from a keeper.
+    pub incomplete_below: Option<Seq>,
     /// Each publisher's, in rising order of request.
     receipts: BTreeMap<String, VecDeque<Remembered>>,
-    /// How many it has ever remembered.
+    /// The places of the earliest that it has remembered, and of the next. Earlier ones have room before the first.
+    first: usize,
     count: usize,
 }
 
@@ -49,16 +52,38 @@ struct Remembered {
     seq: Seq,
     fingerprint: [u8; 8],
     terms: RequestTerms,
-    /// How many had been remembered before it.
+    /// Its place among all that have been remembered.
     nth: usize,
 }
 
 impl Register {
     /// Goes on from a ledger and its latest batches, newest first.
     pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>, is_restarted: bool, succeeded: Epoch) -> Self {
-        let mut register = Self { ledger, is_restarted, succeeded, receipts: BTreeMap::new(), count: 0 };
+        let first = REMEMBERED.saturating_sub(receipts.len());
+        let mut register = Self {
+            ledger,
+            is_restarted,
+            succeeded,
+            incomplete_below: None,
+            receipts: BTreeMap::new(),
+            first,
+            count: first,
+        };
         receipts.into_iter().rev().for_each(|(seq, receipt)| register.remember(seq, receipt));
         register
+    }
+
+    /// Takes the batches before all that it knows, newest first.
+    pub fn remember_earlier(&mut self, receipts: impl Iterator<Item = (Seq, Receipt)>) {
+        self.incomplete_below = None;
+        for (seq, Receipt { publisher, request, fingerprint, terms }) in receipts.take(self.first) {
+            self.first -= 1;
+            self.incomplete_below = (self.first > 0).then_some(seq);
+            let own = self.receipts.entry(publisher).or_default();
+            if own.front().is_none_or(|later| request < later.request) {
+                own.push_front(Remembered { request, seq, fingerprint, terms, nth: self.first });
+            }
+        }
     }
 
     fn remember(&mut self, seq: Seq, Receipt { publisher, request, fingerprint, terms }: Receipt) {

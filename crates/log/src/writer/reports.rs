@@ -1,10 +1,11 @@
 //! What a source has heard from its keepers.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use rangemap::RangeSet;
 use rankcast_topology::NodeId;
 use rankcast_wire::{
-    Epoch, Time,
+    Epoch, MAX_RUNS, Seq, Time,
     charter::{Charter, Majority, Roll, Vote},
 };
 
@@ -120,12 +121,17 @@ impl Reports {
         self.more.insert(keeper, more);
     }
 
-    /// Whether every listed keeper that is heard has yet to copy due batches.
-    pub fn all_copy(&self, group: &Group, now: Time) -> bool {
-        let mut listed =
-            self.recent(now).filter(|(keeper, _)| group.stream.keepers.contains(keeper)).peekable();
-        listed.peek().is_some()
-            && listed.all(|(keeper, _)| self.more.get(&keeper).is_some_and(|it| it.is_copying))
+    /// See [`rankcast_wire::charter::LogStatus::copying`].
+    pub fn copying(&self, now: Time) -> BTreeMap<NodeId, Vec<NodeId>> {
+        self.recent(now)
+            .filter_map(|(keeper, _)| Some((keeper, self.more.get(&keeper)?.copying.clone()?)))
+            .collect()
+    }
+
+    /// See [`MoreNews::away`].
+    pub fn away(&self, now: Time) -> Vec<Range<Seq>> {
+        let told = self.recent(now).filter_map(|(keeper, _)| self.more.get(&keeper)).flat_map(|it| &it.away);
+        RangeSet::from_iter(told.filter(|run| !run.is_empty()).cloned()).into_iter().take(MAX_RUNS).collect()
     }
 
     pub fn stand_in(&self, keeper: NodeId) -> Option<StandIn> {

@@ -12,7 +12,7 @@ use rankcast_wire::{
 
 use crate::{
     chaos::run_seeds,
-    checker::{Survivor, check_converged},
+    checker::{Survivor, check_converged, check_converged_but_for},
     keeping::contents,
     publisher::{Load, publish},
     restoring::split,
@@ -44,10 +44,17 @@ fn age_of(world: &World, seq: Seq) -> Duration {
     world.checker.released.range(seq..).next().map_or(Duration::ZERO, |(_, &at)| world.now.since(at))
 }
 
-/// Checks that these keepers, started on their disks, together serve every batch that has not expired.
+/// The batches that have not expired, and for which subscribers get a notice all the same.
+fn given_up(world: &World) -> Vec<std::ops::Range<Seq>> {
+    let keeper = world.keeper(KEEPER).unwrap();
+    [keeper.away(), keeper.lost()].concat()
+}
+
+/// Checks that these keepers, started on their disks, together serve every batch from the first that subscribers wait for.
 fn check_hold_all(world: &mut World, hosts: &[usize]) {
     let mut survivors = Vec::from_iter(hosts.iter().map(|&host| Survivor::of(world, host)));
-    let mut seq = oldest(world);
+    let away = world.keeper(hosts[0]).unwrap().away();
+    let mut seq = away.iter().find(|run| run.contains(&oldest(world))).map_or(oldest(world), |run| run.end);
     while seq < world.extent(hosts[0]).unwrap().next {
         let flights = survivors.iter_mut().map(|it| it.serve(seq)).find(|flights| !flights.is_empty());
         let flights = flights.unwrap_or_else(|| panic!("{hosts:?} lack {seq}"));
@@ -144,8 +151,7 @@ fn disks_that_others_fill_give_up_the_archive_and_publishing_goes_on() {
     // Each keeps as many due batches as it has room for, and all the others.
     KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
     check_hold_all(world, &KEEPERS);
-    world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(0));
-    world.run(ms(500));
+    world.run(ms(60_000));
     check_converged(world, SOURCE);
 }
 
@@ -156,8 +162,12 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
     load.run(40_000, world);
     world.wipe(KEEPER + 1);
     world.start(KEEPER + 1);
-    load.run(1000, world);
-    assert!(world.keeper(KEEPER + 1).unwrap().counts());
+    assert!((0..50).any(|_| {
+        load.run(20, world);
+        world.keeper(KEEPER + 1).unwrap().counts()
+    }));
+    let [new, old] = [KEEPER + 1, KEEPER + 2].map(|host| world.hosts[host].disk.used());
+    assert!(new < old / 4, "it copied {new} of {old} B before it had its seat");
     world.kill(KEEPER + 2);
     load.run(5000, world);
     world.start(KEEPER + 2);
@@ -171,6 +181,10 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
     world.hosts[KEEPER + 1].disk.capacity = Some(3_000_000);
     load.run(5000, world);
     assert_eq!(oldest(world), 1);
+    world.kill(KEEPER + 2);
+    load.run(10_500, world);
+    assert_eq!(given_up(world)[0].start, 1);
+    check_hold_all(world, &[KEEPER, KEEPER + 1]);
     world.wipe(KEEPER + 2);
     world.start(KEEPER + 2);
     load.run(2000, world);
@@ -449,9 +463,8 @@ fn an_order_gives_up_only_the_batch_that_is_damaged_at_the_one_survivor() {
     world.order(|stream| stream.era += 1);
     load.run(5000, world);
     assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, next);
-    assert_eq!(world.writer(SOURCE).unwrap().lost(), Vec::from_iter(Some(seq..seq + 1)));
     load.finish(world);
-    check_converged(world, SOURCE);
+    check_converged_but_for(world, SOURCE, &Vec::from_iter(Some(seq..seq + 1)));
 }
 
 /// The keeper that alone has room for the oldest batches has been off for 12 s.
@@ -470,9 +483,13 @@ fn a_dead_keeper_with_a_larger_disk_holds_no_subscriber_back_while_the_others_le
 }
 
 #[test]
-#[should_panic(expected = "known bug: due batches expire")]
 fn what_one_keeper_alone_has_room_for_outlasts_its_long_absence() {
-    assert_eq!(oldest(&without_the_one_holder()), 1, "known bug: due batches expire");
+    let world = &mut without_the_one_holder();
+    assert_eq!(oldest(world), 1);
+    world.start(KEEPER + 2);
+    world.run(ms(1000));
+    assert_eq!((oldest(world), given_up(world)), (1, Vec::new()));
+    assert!(Survivor::of(world, KEEPER + 2).serves(1));
 }
 
 #[test]
@@ -488,7 +505,6 @@ fn a_new_disk_is_reported_as_refilled_only_once_it_has_the_due_batches() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a subscriber waits")]
 fn any_number_of_batches_that_are_damaged_at_every_keeper_are_given_up() {
     let (world, damaged) = (&mut keeping(1, 600, None), 130);
     for request in 1..=2 * damaged {
@@ -510,6 +526,51 @@ fn any_number_of_batches_that_are_damaged_at_every_keeper_are_given_up() {
     }
     world.run(ms(1000));
     let lost = world.writer(SOURCE).unwrap().lost().len() as u64;
-    assert!(lost > 100);
-    assert_eq!(lost, damaged, "known bug: a subscriber waits");
+    assert_eq!(lost, damaged);
+}
+
+/// A new disk has its seat, and has yet to copy most due batches.
+fn with_a_keeper_that_copies() -> (World, Load) {
+    let (mut world, mut load) = with_an_archive();
+    world.wipe(KEEPER);
+    world.start(KEEPER);
+    while !world.keeper(KEEPER).unwrap().counts() {
+        load.run(20, &mut world);
+    }
+    (world, load)
+}
+
+#[test]
+fn a_keeper_that_loses_its_peers_while_it_copies_still_shows_as_copying_and_not_as_refilled() {
+    let (world, load) = &mut with_a_keeper_that_copies();
+    world.cut.extend(KEEPERS.map(|peer| (peer, KEEPER)));
+    load.run(15_000, world);
+    assert!(!world.alarmed(KEEPER, "disk_refilled"));
+    let copying = world.writer(SOURCE).unwrap().status(world.now).copying;
+    assert_eq!(copying, [(world.hosts[KEEPER].node, Vec::new())].into());
+    world.cut.clear();
+    check_keep_all(world, load);
+    assert!(world.alarmed(KEEPER, "disk_refilled"));
+}
+
+#[test]
+fn keepers_that_restart_before_they_have_copied_wait_for_the_holder_that_they_have_not_heard_since() {
+    let (world, load) = &mut with_one_holder();
+    world.cut_power(KEEPER + 2);
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+    load.run(5000, world);
+    restart(world, &[KEEPER, KEEPER + 1]);
+    load.run(15_000, world);
+    world.start(KEEPER + 2);
+    check_keep_all(world, load);
+}
+
+#[test]
+fn a_keeper_that_has_missed_a_rise_of_keep_s_expires_nothing_at_the_others() {
+    let (world, load) = (&mut keeping(1, 0, None), &mut Load::new());
+    world.sign(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(600));
+    [SOURCE, STANDBY, KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.spread_mesh(host));
+    load.run(12_000, world);
+    world.spread_mesh(KEEPER);
+    check_keep_all(world, load);
 }

@@ -1,6 +1,6 @@
 //! The log's promises, checked against what writers release and keepers serve.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rankcast_log::{Keeper, Writer};
 use rankcast_topology::Hash;
@@ -135,15 +135,20 @@ impl Survivor {
 
 /// Checks that the keepers agree with `writer`, and that each serves all that has not expired.
 pub fn check_converged(world: &mut World, writer: usize) {
+    check_converged_but_for(world, writer, &[]);
+}
+
+/// The same, where a test has destroyed every copy of some batches.
+pub fn check_converged_but_for(world: &mut World, writer: usize, lost: &[Range<Seq>]) {
     let extent = world.extent(writer).expect("there is a writer");
-    let lost = world.writer(writer).map(Writer::lost).unwrap_or_default();
+    assert_eq!(world.writer(writer).map(Writer::lost).unwrap_or_default(), lost, "batches are given up");
     for host in world.keepers() {
         assert!(world.keeper(host).is_some_and(Keeper::counts), "keeper {host} does not count");
         let theirs = world.extent(host).unwrap();
         assert_eq!((theirs.next, &theirs.voids), (extent.next, &extent.voids), "keeper {host} differs");
         let (mut survivor, mut seq) = (Survivor::of(world, host), extent.oldest);
         while seq < extent.next {
-            if let Some(void) = extent.voids.iter().chain(&lost).find(|void| void.contains(&seq)) {
+            if let Some(void) = extent.voids.iter().chain(lost).find(|void| void.contains(&seq)) {
                 seq = void.end;
                 continue;
             }

@@ -11,7 +11,7 @@ use crate::{
     publisher::{Load, publish},
     regrouping::keepers,
     restoring::{offer, split, take_over},
-    world::{KEEPER, SOURCE, STANDBY, World, ms},
+    world::{KEEPER, SOURCE, STANDBY, STREAM, World, ms},
 };
 
 pub fn automatic(size: usize) -> (World, Load) {
@@ -303,4 +303,41 @@ fn the_last_standby_replaces_a_writer_that_is_deleted() {
     world.kill(SOURCE);
     load.run(1000, world);
     assert!(epoch(world, STANDBY).is_some() && flows(world, load));
+}
+
+#[test]
+fn a_new_writer_on_narrow_links_learns_the_last_16384_numbers_and_calls_none_unchecked_meanwhile() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| (stream.rate, stream.batch_bytes) = (50_000, 20));
+    world.run(ms(1000));
+    let tiny = |request| Publish { payload: "x".into(), ..publish("p", request) };
+    for request in 1..=16_385 {
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: tiny(request) });
+        world.run(ms(1) / 40);
+    }
+    world.amend(|topology| {
+        topology
+            .links
+            .values_mut()
+            .flat_map(|link| &mut link.ends)
+            .for_each(|end| end.capacity = Some(2_000_000));
+    });
+    world.run(ms(300));
+    world.byte_us = 4;
+    take_over(world);
+    let mut repeat = |request| {
+        let answer = |_| {
+            world.run(ms(100));
+            world.call(STANDBY, |ticket| Request::Publish { ticket, publish: tiny(request) })
+        };
+        (0..30).map(answer).find(|answer| !matches!(answer, Answer::Outcome(Outcome::Unknown { .. })))
+    };
+    for request in [2, 5000, 16_383] {
+        let answer = repeat(request);
+        assert!(
+            matches!(answer, Some(Answer::Outcome(Outcome::Committed(seq))) if seq == Some(request)),
+            "{answer:?}"
+        );
+    }
+    assert!(matches!(repeat(1), Some(Answer::Outcome(Outcome::Unchecked))));
 }

@@ -69,6 +69,61 @@ fn an_order_waits_for_a_survivor_that_falls_silent_before_the_others_have_copied
 }
 
 #[test]
+fn an_order_keeps_what_a_keeper_holds_that_only_its_peers_hear() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut with_a_read_only_survivor());
+    world.cut.extend([(c, SOURCE), (c, STANDBY), (a, c), (b, c)]);
+    world.run(ms(1500));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    world.cut.retain(|&(from, _)| from == c);
+    check_goes_on_without_loss(world, load);
+}
+
+#[test]
+fn a_source_repeats_log_diverged_until_an_order() {
+    let (world, load) = &mut busy(3);
+    keepers::<3>().into_iter().for_each(|host| world.wipe(host));
+    world.run(ms(1500));
+    keepers::<3>().into_iter().for_each(|host| world.start(host));
+    let is_repeated = |world: &mut World| {
+        world.run(ms(5000));
+        world.alarms.clear();
+        world.run(ms(70_000));
+        world.alarmed(SOURCE, "log_diverged")
+    };
+    assert!(is_repeated(world));
+    world.order(|stream| stream.era += 1);
+    assert!(!is_repeated(world) && flows(world, load));
+}
+
+/// One side has two of the keepers. The other has the third and a spare, and orders the same era.
+#[test]
+fn two_sides_that_order_the_same_era_use_different_numbers() {
+    let ([a, b, c, d], world) = (keepers(), &mut split_beside_a_spare());
+    let before = world.mesh.clone();
+    let first_numbers = [[SOURCE, a, b], [STANDBY, c, d]].map(|side| {
+        world.mesh = before.clone();
+        sign_order(world, side[0], &side[1..]);
+        side.into_iter().for_each(|host| world.spread_mesh(host));
+        world.run(ms(3000));
+        offer(world, side[0], &format!("at {}", side[0]), 1).unwrap()
+    });
+    assert_eq!(first_numbers.map(rankcast_wire::era_of), [1, 1]);
+    assert!(first_numbers[0].abs_diff(first_numbers[1]) > 1 << 40);
+}
+
+#[test]
+#[should_panic(expected = "known bug: it takes another order")]
+fn an_order_outlasts_a_restart_of_a_keeper_that_it_names() {
+    let ([a], (world, load)) = (keepers(), &mut busy(3));
+    [SOURCE, STANDBY].into_iter().for_each(|host| world.kill(host));
+    world.order(|stream| stream.era += 1);
+    world.cut_power(a);
+    [a, SOURCE].into_iter().for_each(|host| world.start(host));
+    assert!(flows(world, load), "known bug: it takes another order");
+}
+
+#[test]
 fn spares_that_an_order_names_first_copy_what_the_listed_keepers_hold() {
     let ([a, b, c, d, e], (world, load)) = (keepers(), &mut busy(5));
     world.relist(&[a, b, c]);
@@ -93,8 +148,8 @@ fn two_of_five_keepers_acknowledge_nothing_after_an_order_that_names_three() {
     assert_eq!(offer(world, SOURCE, "p", 1), None);
 }
 
-/// The source goes on with two keepers, while an order is carried out beyond a split. Returns a batch that it acknowledged.
-fn order_beyond_a_split() -> (World, u64) {
+/// The source has two keepers, and the standby has the third and a spare.
+fn split_beside_a_spare() -> World {
     let ([_, _, c, d], (mut world, mut load)) = (keepers(), busy(3));
     load.finish(&mut world);
     let spare = world.hosts[d].node;
@@ -103,6 +158,12 @@ fn order_beyond_a_split() -> (World, u64) {
     world.start(d);
     world.run(ms(500));
     split(&mut world, &[STANDBY, c, d]);
+    world
+}
+
+/// The source goes on, while an order is carried out beyond the split. Returns a batch that it acknowledged.
+fn order_beyond_a_split() -> (World, u64) {
+    let ([_, _, c, d], mut world) = (keepers(), split_beside_a_spare());
     let seq = offer(&mut world, SOURCE, "p", 1).unwrap();
     sign_order(&mut world, STANDBY, &[c, d]);
     [STANDBY, c, d].into_iter().for_each(|host| world.spread_mesh(host));

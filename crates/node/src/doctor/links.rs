@@ -10,6 +10,7 @@ use crate::{
     Error, Folder, clock, folder,
     net::{Batch, Outlet, READ_BYTES, Socket, advice},
     sizing,
+    vm_generation::VmGeneration,
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -45,7 +46,11 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
             }
             Ok((socket, seed)) => {
                 let link = Link::new(clock::now(), terms, &keys, *seed);
-                probes.push(Probe { outlet: Outlet::new(&link, socket, Vec::new()), link, refusal: None });
+                probes.push(Probe {
+                    outlet: Outlet::new(&link, socket, Vec::new(), VmGeneration::now()),
+                    link,
+                    refusal: None,
+                });
             }
             Err(error) => findings.push(finding(Verdict::Fault, subject(&terms), error)),
         }

@@ -114,7 +114,7 @@ impl Net {
             (0..self.shared.placement.workers).map(|_| self.shaper.as_ref()?(&self.mesh, terms.link));
         let shapers = shapers.collect::<Option<_>>().unwrap_or_default();
         let link = Link::new(clock::now(), terms, &self.keyring, *folder::random()?);
-        let outlet = Arc::new(Outlet::new(&link, socket, shapers));
+        let outlet = Arc::new(Outlet::new(&link, socket, shapers, self.shared.vm_generation));
         Ok((link, outlet))
     }
 

@@ -12,7 +12,7 @@ use rankcast_topology::is_stand_in;
 use rankcast_wire::Time;
 
 use super::Socket;
-use crate::{Shaper, clock, shared::lock};
+use crate::{Shaper, clock, shared::lock, vm_generation::VmGeneration};
 
 pub(crate) struct Outlet {
     pub(super) gate: Arc<Gate>,
@@ -20,17 +20,24 @@ pub(crate) struct Outlet {
     /// The link's own, or the shared one if the process has no descriptor to spare.
     socket: Arc<Socket>,
     dscp: u8,
+    /// The one that the link's keys are from.
+    generation: VmGeneration,
     /// None, or one for each worker, so that no worker waits for another's system call.
     shapers: Vec<Mutex<Box<dyn Shaper>>>,
     errors: Mutex<Option<(u64, Errno)>>,
 }
 
 impl Outlet {
-    pub(crate) fn new(link: &Link, socket: Arc<Socket>, shapers: Vec<Box<dyn Shaper>>) -> Self {
+    pub(crate) fn new(
+        link: &Link,
+        socket: Arc<Socket>,
+        shapers: Vec<Box<dyn Shaper>>,
+        generation: VmGeneration,
+    ) -> Self {
         let (gate, route, dscp) = (link.gate().clone(), Route::of(link.terms()), link.terms().dscp);
         let (socket, shapers) =
             (socket.sender().map_or(socket, Arc::new), shapers.into_iter().map(Mutex::new).collect());
-        Self { gate, route, socket, dscp, shapers, errors: Mutex::default() }
+        Self { gate, route, socket, dscp, generation, shapers, errors: Mutex::default() }
     }
 
     /// How long a worker's frames wait before they are sealed.
@@ -45,6 +52,9 @@ impl Outlet {
 
     /// Sends a batch, past any shaper.
     pub(crate) fn wire(&self, batch: &[u8], segment: usize) {
+        if self.generation.has_ended() {
+            return;
+        }
         let listed = Some(self.route.far).filter(|&far| !is_stand_in(far));
         let Some(far) = listed.or_else(|| self.gate.caller()) else { return };
         if let Err(error) = self.socket.send(far, self.dscp, batch, segment) {

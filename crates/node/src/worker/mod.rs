@@ -104,6 +104,14 @@ impl Worker {
         } else {
             thread.inbox.wait(sockets, sleep, readable);
         }
+        if thread.shared.vm_generation.has_ended() {
+            thread
+                .shared
+                .events
+                .log("snapshots", "the machine was loaded from a snapshot, so this run ends".into());
+            thread.shared.restored.notify_one();
+            return thread.shared.stop();
+        }
         readable.splice(..0, thread.reader.spilled());
         let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
         thread.held.release(thread.index);

@@ -30,6 +30,8 @@ pub(super) struct Board {
     revoked: Option<Verified<Head>>,
     /// The furthest that any node has recalled from its disk. It says nothing of where the log is now.
     recalled: Option<Verified<Head>>,
+    /// The same under a revoked key.
+    recalled_revoked: Option<Verified<Head>>,
     overtaken: Overtaken,
     forgeries: Forgeries,
     /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
@@ -159,26 +161,28 @@ impl Board {
         let verify = || {
             Head::verify(signed.clone(), &routes.mesh, routes.stream)
                 .or_else(|_| Head::verify_former(&signed, &routes.mesh, routes.stream))
+                .map(|head| (head, false))
+                .or_else(|_| {
+                    Head::verify_revoked(&signed, &routes.mesh, routes.stream).map(|head| (head, true))
+                })
         };
         let head = match from {
             Some(link) => self.forgeries.check(link, out, verify),
             None => verify().ok(),
         };
-        if head.is_some() {
-            self.recalled = head;
-            routes
-                .peers()
-                .filter(|&(link, _)| Some(link) != from)
-                .for_each(|(link, _)| self.send_recalled(link, routes, out));
+        let Some((head, is_revoked)) = head else { return };
+        if is_revoked {
+            from.into_iter().for_each(|link| self.forgeries.charge(link, out.now));
+            // Once a writer is heard, a thief can make no flood.
+            if self.furthest.is_some()
+                || self.recalled_revoked.as_ref().is_some_and(|it| it.reach() >= head.reach())
+            {
+                return;
+            }
         }
-    }
-
-    fn send_recalled(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
-        let is_wanted = routes.mesh.format >= Format::Six
-            && routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver);
-        if let Some(head) = self.recalled.as_ref().filter(|_| is_wanted) {
-            out.send(link, Topic::Head, &HeadMessage::Recalled(head.signed().clone()));
-        }
+        let onward = routes.peers().filter(|&(link, _)| Some(link) != from);
+        onward.for_each(|(link, _)| send_recalled(&head, link, routes, out));
+        *(if is_revoked { &mut self.recalled_revoked } else { &mut self.recalled }) = Some(head);
     }
 
     pub fn furthest(&self) -> Option<&Verified<Head>> {
@@ -249,7 +253,10 @@ impl Board {
     /// Brings the neighbour on a new link up to date. Receivers do so too: after a blackout, they may be the only
     /// ones who can tell a signer where its serials had got to.
     pub fn greet(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
-        self.send_recalled(link, routes, out);
+        self.recalled
+            .iter()
+            .chain(&self.recalled_revoked)
+            .for_each(|head| send_recalled(head, link, routes, out));
         if let Some(peer) = routes.peer(link) {
             // Once its signer's latest has been pruned, nothing else tells a neighbour that has restarted.
             let is_due = |head: &&Verified<Head>| match peer.role {
@@ -273,12 +280,21 @@ impl Board {
         self.came.retain(|signer, _| self.latest.contains_key(signer));
         let vouches =
             |head: &Verified<Head>| Head::verify_former(head.signed(), &routes.mesh, routes.stream).is_ok();
-        self.recalled.take_if(|head| !holds(head) && !vouches(head));
-        let dropped = self.furthest.take_if(|head| !holds(head) && !vouches(head));
-        let revoked = self.revoked.take().into_iter().chain(dropped);
-        self.revoked = revoked
-            .filter(|head| Head::verify_revoked(head.signed(), &routes.mesh, routes.stream).is_ok())
-            .max_by_key(|head| head.extent.next);
+        for (sound, revoked) in
+            [(&mut self.furthest, &mut self.revoked), (&mut self.recalled, &mut self.recalled_revoked)]
+        {
+            let dropped = sound.take_if(|head| !holds(head) && !vouches(head));
+            *revoked = (revoked.take().into_iter().chain(dropped))
+                .filter(|head| Head::verify_revoked(head.signed(), &routes.mesh, routes.stream).is_ok())
+                .max_by_key(|head| head.extent.next);
+        }
+    }
+}
+
+fn send_recalled(head: &Verified<Head>, link: LinkId, routes: &Routes, out: &mut Outbox) {
+    if routes.mesh.format >= Format::Six && routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver)
+    {
+        out.send(link, Topic::Head, &HeadMessage::Recalled(head.signed().clone()));
     }
 }
 

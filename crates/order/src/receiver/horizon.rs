@@ -8,6 +8,9 @@ use rankcast_wire::{Epoch, History, Seq, Time, api::GapCause};
 
 use crate::Head;
 
+/// Their lists hold 16,384 runs. One that is dropped comes again.
+const MAX_NOTICES: usize = 128;
+
 /// The log as signed heads and batches show it.
 pub(super) struct Horizon {
     /// Everything below this number is committed, expired or void.
@@ -22,8 +25,12 @@ pub(super) struct Horizon {
     due: Option<Verified<Head>>,
     /// The head with the latest void.
     voids: Option<Verified<Head>>,
-    /// The last head that has told of batches which no keeper has.
-    lost: Option<Verified<Head>>,
+    /// The heads that have told of batches which no keeper has. Each may list only some.
+    notices: Vec<Verified<Head>>,
+    /// The latest head, if it tells of batches whose keeper is away.
+    away: Option<Verified<Head>>,
+    /// What all those list.
+    lost: Vec<Range<Seq>>,
 }
 
 impl Horizon {
@@ -35,7 +42,9 @@ impl Horizon {
             expiry: None,
             due: None,
             voids: None,
-            lost: None,
+            notices: Vec::new(),
+            away: None,
+            lost: Vec::new(),
         }
     }
 
@@ -55,13 +64,38 @@ impl Horizon {
         if head.due() > self.first(true) {
             self.due = Some(head.clone());
         }
-        if head.tail.lost.iter().any(|run| run.end > self.oldest() && !self.lost().contains(run)) {
-            self.lost = Some(head.clone());
-        }
+        self.note_lost(head);
         let end = |voids: &[Range<Seq>]| voids.iter().map(|void| void.end).max();
         if end(&head.extent.voids) > end(self.voids()) {
             self.voids = Some(head.clone());
         }
+    }
+
+    fn note_lost(&mut self, head: &Verified<Head>) {
+        let oldest = self.oldest();
+        let adds_to = |one: &Head, other: &Head| {
+            let is_told = |run: &Range<Seq>| {
+                other.tail.lost.iter().any(|it| it.start <= run.start.max(oldest) && run.end <= it.end)
+            };
+            one.tail.lost.iter().any(|run| run.end > oldest && !is_told(run))
+        };
+        if !head.tail.lost.is_empty() && self.notices.iter().all(|known| adds_to(head, known)) {
+            self.notices.retain(|known| adds_to(known, head));
+            self.notices.drain(..self.notices.len().saturating_sub(MAX_NOTICES));
+            self.notices.push(head.clone());
+        }
+        self.notices.retain(|known| known.tail.lost.iter().any(|run| run.end > oldest));
+        if head.due() >= self.first(true) {
+            self.away = (!head.tail.away.is_empty()).then(|| head.clone());
+        }
+        let runs = self.told_lost().map(|(run, _)| run.clone()).filter(|run| !run.is_empty());
+        self.lost = Vec::from_iter(RangeSet::from_iter(runs));
+    }
+
+    /// Each run that no keeper in reach has, and the head that says so.
+    fn told_lost(&self) -> impl Iterator<Item = (&Range<Seq>, &Verified<Head>)> {
+        let lost = self.notices.iter().flat_map(|head| head.tail.lost.iter().map(move |run| (run, head)));
+        lost.chain(self.away.iter().flat_map(|head| head.tail.away.iter().map(move |run| (run, head))))
     }
 
     /// Whether a writer's fresh head lacks what had been acknowledged before its nonce was `drawn`.
@@ -89,6 +123,12 @@ impl Horizon {
         if timely { self.due.as_ref().map_or(1, |head| head.due()) } else { self.oldest() }
     }
 
+    /// Where a subscription from the oldest batch begins.
+    pub fn first_served(&self, timely: bool) -> Seq {
+        let first = self.first(timely);
+        self.lost.iter().find(|run| run.contains(&first)).map_or(first, |run| run.end)
+    }
+
     /// The history up to `seq`, if a writer's latest head ends there, or else 0.
     pub fn history_at(&self, seq: Seq) -> History {
         if self.end.0 == seq { self.end.1 } else { 0 }
@@ -103,9 +143,9 @@ impl Horizon {
         &self.voids()[self.voids().partition_point(|void| void.end <= self.oldest())..]
     }
 
-    /// See [`crate::HeadTail::lost`].
+    /// See [`crate::HeadTail::lost`] and [`crate::HeadTail::away`].
     pub fn lost(&self) -> &[Range<Seq>] {
-        self.lost.as_ref().map_or(&[], |head| &head.tail.lost)
+        &self.lost
     }
 
     /// Whether the log has no batch of this number to ask for, though it may have earlier ones.
@@ -127,12 +167,13 @@ impl Horizon {
             return Some((void.end, cause, self.voids.as_ref()?));
         }
         let first = self.first(timely);
-        if let Some(lost) = self.lost().iter().find(|lost| seq >= first && lost.contains(&seq)) {
-            return Some((lost.end, GapCause::Expired, self.lost.as_ref()?));
-        }
-        let expiry = if timely { &self.due } else { &self.expiry }.as_ref().filter(|_| seq < first)?;
+        let (end, head) = if seq < first {
+            (first, if timely { &self.due } else { &self.expiry }.as_ref()?)
+        } else {
+            self.told_lost().find(|(run, _)| run.contains(&seq)).map(|(run, head)| (run.end, head))?
+        };
         let voids = self.voids().iter().map(|void| void.start).filter(|&start| start > seq);
-        Some((voids.fold(first, Seq::min), GapCause::Expired, expiry))
+        Some((voids.fold(end, Seq::min), GapCause::Expired, head))
     }
 
     /// How many batches there are from `seq` on.

@@ -157,7 +157,9 @@ impl Subscriptions {
         for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             match pending.from {
                 Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
-                Start::Oldest => self.cursors.push(pending.begin(horizon.first(pending.timely), head, out)),
+                Start::Oldest => {
+                    self.cursors.push(pending.begin(horizon.first_served(pending.timely), head, out))
+                }
                 // `start_positions` starts it.
                 Start::At(seq) | Start::AtSince(seq, _) | Start::After { next: seq, .. }
                     if seq <= horizon.next =>
@@ -220,7 +222,7 @@ impl Subscriptions {
                 && horizon.first(pending.timely) <= head.extent.next
         };
         for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {
-            self.cursors.push(pending.begin(horizon.first(pending.timely), head, out));
+            self.cursors.push(pending.begin(horizon.first_served(pending.timely), head, out));
         }
     }
 

@@ -301,6 +301,22 @@ impl Board {
         mesh.neighbours(receiver).iter().all(says_so)
     }
 
+    /// The keepers at the far end of a link that is not reported down, from this node or a relay that it so reaches.
+    pub fn linked_keepers(&self, me: &Identity) -> BTreeSet<NodeId> {
+        let (mut reached, mut open) = (BTreeSet::from([me.node]), vec![me.node]);
+        while let Some(node) = open.pop() {
+            let down = self.findings_of(&me.mesh, node..=node).filter(|(_, finding)| finding.down);
+            let down = BTreeSet::from_iter(down.map(|((link, _), _)| link));
+            for far in me.mesh.neighbours(node).iter().filter(|far| !down.contains(&far.link)) {
+                if reached.insert(far.node) && far.role == Role::Relay {
+                    open.push(far.node);
+                }
+            }
+        }
+        reached.retain(|node| me.mesh.nodes.get(node).is_some_and(|it| it.role == Role::Keeper));
+        reached
+    }
+
     /// What a charge that stands is called. Plans treat both kinds alike, so a liar gains no traffic by its choice.
     pub fn kind_of_charge(&self, mesh: &Mesh, (link, _): Direction) -> LinkFault {
         let mut ends = mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));

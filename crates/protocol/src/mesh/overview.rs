@@ -167,6 +167,8 @@ impl Overview {
                 .filter(|&(_, &at)| now.since(at) < DOUBT)
                 .map(|(&relay, _)| mesh.node_name(relay))
                 .collect(),
+            linked_keepers: (!everyone)
+                .then(|| board.linked_keepers(me).into_iter().map(|node| mesh.node_name(node)).collect()),
             writers: writers(mesh, &nodes, everyone),
             nodes,
         }

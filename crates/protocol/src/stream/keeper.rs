@@ -83,7 +83,7 @@ impl Machine for Keeper {
         out.memo = self.order.memo(io.now).or(out.memo.take());
         let extent = self.log.extent();
         if let Some((extent, (vote, roll))) = extent.as_ref().zip(self.log.ballot()) {
-            self.order.set_lost(self.log.lost());
+            self.order.set_lost(self.log.lost(), self.log.away());
             self.order.set_roll(roll);
             self.order.set_due(self.log.due().unwrap_or(extent.oldest));
             self.order.set_extent(extent, self.log.history(), vote, io);

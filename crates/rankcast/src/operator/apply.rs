@@ -257,8 +257,10 @@ impl<'a> Session<'a> {
             |id: &&_| next.streams.get(id).is_some_and(|stream| stream.era == in_force.streams[id].era);
         let kept = self.desk.left_by_merges(&in_force, next.version)?;
         let streams = || in_force.streams.keys().filter(goes_on);
-        self.check_nodes(|nodes| streams().try_for_each(|&id| check_quorum_stays(nodes, &kept, next, id)))
-            .await
+        self.check_status(Instant::now() + RECENT, |status| {
+            streams().try_for_each(|&id| check_quorum_stays(status, &kept, next, id))
+        })
+        .await
     }
 
     /// Fails only if `check` still does once every node that runs has had time to speak.
@@ -271,8 +273,16 @@ impl<'a> Session<'a> {
         deadline: Instant,
         check: impl Fn(&[NodeStatus]) -> Result<()>,
     ) -> Result<()> {
+        self.check_status(deadline, |status| check(&status.nodes)).await
+    }
+
+    pub(super) async fn check_status(
+        &mut self,
+        deadline: Instant,
+        check: impl Fn(&Status) -> Result<()>,
+    ) -> Result<()> {
         loop {
-            match check(&self.nodes().await?) {
+            match check(&self.status().await?) {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                 verdict => return verdict,
             }
@@ -333,9 +343,11 @@ impl<'a> Session<'a> {
     }
 
     pub async fn nodes(&mut self) -> Result<Vec<NodeStatus>> {
-        let status: Status =
-            serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")?;
-        Ok(status.nodes)
+        Ok(self.status().await?.nodes)
+    }
+
+    async fn status(&mut self) -> Result<Status> {
+        serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")
     }
 }
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
-use rankcast_protocol::status::{Log, NodeStatus, Seats, State};
-use rankcast_topology::{Format, Role, StreamId, Topology, majority_of};
+use rankcast_protocol::status::{Log, NodeStatus, Seats, State, Status};
+use rankcast_topology::{Format, StreamId, Topology, majority_of};
 
 /// The words of a stream's sources and keepers that are no older than `age`, freshest first.
 pub fn reports<'a>(
@@ -52,7 +52,7 @@ fn listed_seats(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> 
 
 /// Refuses to delete keepers whose seats a quorum needs. A deleted keeper stops at once, so it cannot vote itself out.
 pub fn check_quorum_stays(
-    nodes: &[NodeStatus],
+    status @ Status { nodes, .. }: &Status,
     in_force: &Topology,
     next: &Topology,
     stream: StreamId,
@@ -90,32 +90,76 @@ pub fn check_quorum_stays(
             deleted.join(", ")
         );
     }
-    check_copies_stay(nodes, in_force, next, stream)
+    check_copies_stay(status, in_force, next, stream)
 }
 
-/// Refuses to delete keepers while all that stay still copy batches past the retention time.
+/// Whether a keeper may be running within the reach of the node that gives this status.
+pub fn may_run(status: &Status, keeper: &String) -> bool {
+    match status.nodes.iter().find(|node| node.name == *keeper) {
+        Some(node) => !node.unheard,
+        None => status.linked_keepers.as_ref().is_none_or(|linked| linked.contains(keeper)),
+    }
+}
+
+/// Refuses to delete running keepers while one that stays lacks batches past the retention time, and no other that stays
+/// can supply them all.
 pub fn check_copies_stay(
-    nodes: &[NodeStatus],
+    status: &Status,
     in_force: &Topology,
     next: &Topology,
     stream: StreamId,
 ) -> Result<()> {
-    let stays = |keeper| next.keeper_key(stream, keeper).is_some();
-    let heard = reports(nodes, in_force, stream, Duration::MAX);
-    let of_role = |role| heard.iter().filter(move |(node, _)| node.role == role);
-    let staying = Vec::from_iter(
-        of_role(Role::Keeper)
-            .filter(|(node, _)| in_force.node_named(&node.name).is_some_and(stays) && is_live(node)),
-    );
-    let all_copy = match staying.is_empty() {
-        true => of_role(Role::Source).any(|(_, log)| log.copying),
-        false => staying.iter().all(|(_, log)| log.copying),
-    };
-    ensure!(
-        !all_copy || in_force.keepers_and_spares(stream).all(stays),
-        "nothing was applied: the keepers of stream {} that stay are still copying its older batches, which would be lost \
-         with those that go. Apply again once they have them",
-        in_force.stream_name(stream)
-    );
+    let stays =
+        |name: &String| in_force.node_named(name).is_some_and(|id| next.keeper_key(stream, id).is_some());
+    let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
+    let going = Vec::from_iter(members.filter(|name| !stays(name) && may_run(status, name)));
+    let mut copying =
+        reports(&status.nodes, in_force, stream, Duration::MAX).into_iter().flat_map(|(_, log)| &log.copying);
+    if let Some((keeper, _)) = copying.find(|(keeper, peers)| stays(keeper) && !peers.iter().any(stays)) {
+        ensure!(
+            going.is_empty(),
+            "nothing was applied: {keeper} is still copying the older batches of stream {}, which could be lost with {}. \
+             Apply again once it has them, or stop those that go to give the batches up",
+            in_force.stream_name(stream),
+            going.join(", ")
+        );
+    }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Whether the spare "old" may be deleted through a source that reports this.
+    fn may_delete(copying: Value, linked: &[&str]) -> bool {
+        let in_force = Sample::new().stream("s", &["r"]).spare("old", &["r"]).mesh();
+        let mut next = Topology::clone(&in_force);
+        next.extensions.spares.clear();
+        let source = json!({
+            "name": "s", "role": "source", "heard_ms_ago": 0, "unheard": false, "counters": {}, "rates": {}, "streams": {},
+            "log": { "era": 0, "seats": [], "runs": {}, "copying": copying },
+        });
+        let status = json!({
+            "node": "s", "version": 1, "named": [], "unverifiable": [], "bad_links": [], "entry_links": [],
+            "linked_keepers": linked, "nodes": [source],
+        });
+        check_copies_stay(&serde_json::from_value(status).unwrap(), &in_force, &next, StreamId(0)).is_ok()
+    }
+
+    #[test]
+    fn a_running_keeper_is_deleted_only_if_each_that_copies_has_a_supplier_that_stays() {
+        assert!(may_delete(json!({}), &["old"]) && may_delete(json!({ "s-k1": ["s-k2", "old"] }), &["old"]));
+        assert!(
+            !may_delete(json!({ "s-k1": ["old"] }), &["old"]) && !may_delete(json!({ "s-k1": [] }), &["old"])
+        );
+    }
+
+    #[test]
+    fn a_dead_keeper_is_deleted_though_others_wait_for_its_batches() {
+        assert!(may_delete(json!({ "s-k1": [] }), &[]));
+    }
 }

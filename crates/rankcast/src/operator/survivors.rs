@@ -1,15 +1,16 @@
 //! What a restart of a log would give up.
 
 use anyhow::{Result, bail};
-use rankcast_protocol::status::{DiskStatus, Log, NodeStatus};
+use rankcast_protocol::status::{DiskStatus, Log, NodeStatus, Status};
 use rankcast_topology::{Role, StreamId, Topology, draft::Order};
 use rankcast_wire::Seq;
+use tokio::time::Instant;
 
 use super::{
     Session,
     apply::RECENT,
     order::Survey,
-    seats::{check_copies_stay, reports},
+    seats::{check_copies_stay, may_run, reports},
 };
 
 /// The keepers that are heard, whether or not they can write.
@@ -23,6 +24,29 @@ fn survivors<'a>(
     reports
 }
 
+fn hears(log: &Log, keeper: &String) -> bool {
+    log.runs.contains_key(keeper) || log.read_only.contains(keeper)
+}
+
+/// The keepers that may be running, and whose own words only a monitor has. A spare that is heard without a seat is in reserve.
+fn unaccounted(status: &Status, in_force: &Topology, stream: StreamId) -> Vec<String> {
+    let own = status.nodes.iter().find(|node| node.name == status.node);
+    if own.is_some_and(|own| own.role == Role::Monitor) {
+        return Vec::new();
+    }
+    let is_in_reserve = |name: &String| {
+        own.and_then(|own| own.log.as_ref()).is_some_and(|log| {
+            hears(log, name) && !log.seats.iter().any(|seats| seats.runs.contains_key(name))
+        })
+    };
+    let may_hold = |keeper| {
+        let name = in_force.node_name(keeper);
+        let is_in_use = in_force.streams[&stream].keepers.contains(&keeper) || !is_in_reserve(&name);
+        (is_in_use && name != status.node && may_run(status, &name)).then_some(name)
+    };
+    in_force.keepers_and_spares(stream).filter_map(may_hold).collect()
+}
+
 fn newest(node: &NodeStatus, stream: &str) -> Seq {
     node.streams.get(stream).map_or(0, |standing| standing.newest)
 }
@@ -33,7 +57,7 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
     if survivors.is_empty() {
         return format!(
             "AT RISK: this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
-             given up that only keepers out of the writer's reach have, even if they run."
+             given up that only keepers have which are stopped or cut off from the mesh."
         );
     }
     let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
@@ -84,16 +108,21 @@ impl Session<'_> {
         let name = in_force.stream_name(stream);
         let reach = order.writer.as_ref().and_then(|writer| survey.reach(writer, &in_force, next));
         // The era opens only on all that a keeper holds, if the order names it or the writer hears it.
-        let is_awaited = |node: &NodeStatus| {
-            let Some(id) = in_force.node_named(&node.name) else { return false };
-            let is_heard =
-                |log: &Log| log.runs.contains_key(&node.name) || log.read_only.contains(&node.name);
+        let is_awaited = |keeper: &String| {
+            let Some(id) = in_force.node_named(keeper) else { return false };
             order.runs.contains_key(&next.node_name(id))
-                || (next.keeper_key(stream, id) == in_force.key(id) && reach.is_some_and(is_heard))
+                || (next.keeper_key(stream, id) == in_force.key(id)
+                    && reach.is_some_and(|log| hears(log, keeper)))
         };
-        self.check_nodes(|nodes| {
+        self.check_status(Instant::now() + RECENT, |status @ Status { nodes, .. }| {
+            if let Some(keeper) = unaccounted(status, &in_force, stream).iter().find(|it| !is_awaited(it)) {
+                bail!(
+                    "nothing was applied: {keeper} may be running with batches that the restarted log would lack. Go \
+                     through a monitor, which knows what it holds. Or stop it and go through a source, to give those up"
+                );
+            }
             let heard = survivors(nodes, &in_force, stream);
-            let awaited = heard.iter().filter(|(node, _)| is_awaited(node));
+            let awaited = heard.iter().filter(|(node, _)| is_awaited(&node.name));
             let kept = awaited.map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
             for (node, log) in &heard {
                 // A log that still grows is judged by where it ended at first.
@@ -112,7 +141,7 @@ impl Session<'_> {
                     );
                 }
             }
-            check_copies_stay(nodes, &in_force, next, stream)
+            check_copies_stay(status, &in_force, next, stream)
         })
         .await?;
         Ok(risk(&self.nodes().await?, &in_force, stream))

@@ -230,7 +230,7 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     assert!(ours > 2, "era {ours} may be Bob's, now or at his next order");
     grid.publish("after");
     let events = grid.ok("subscribe receiver-1 --from oldest --count 2 --format json");
-    assert!(events.contains(&((ours << 44) + 1).to_string()), "{events}");
+    assert!(events.contains(&format!("\"seq\":{}", first_number(&grid))), "{events}");
     grid.ok("log restart north --yes --all --wait 50s");
     assert_eq!(era(&grid), ours + 1);
 
@@ -244,24 +244,51 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     assert_eq!(ours, merged);
 }
 
-/// Each side gives a keeper another key. Among 65 such sides two must meet, if there are only 64 eras to leap to.
-#[test]
-#[should_panic(expected = "known bug: two sides order the same era")]
-fn the_sides_of_a_split_order_different_eras_if_each_has_changed_its_keepers() {
-    const SIDES: usize = 65;
-    let grid = Grid::new();
-    grid.edit("topology.toml", "era = 0", "era = 1");
-    let (draft, old) = (grid.read("topology.toml"), grid.ok("keygen show keeper-1"));
-    let era_of = |side| {
-        let key = grid.ok(&format!("keygen node side-{side}"));
-        grid.write("topology.toml", draft.replace(old.trim(), key.trim()));
-        let refusal = grid.run("topology sign", b"").err;
-        let era = refusal.split_once("Set `era = ").and_then(|(_, rest)| rest.split('`').next());
-        era.expect(&refusal).parse::<u16>().unwrap()
+/// The number at which the signed topology's era begins.
+fn first_number(grid: &Grid) -> u64 {
+    let mesh = rankcast_node::folder::read_topology(&grid.path("topology.signed")).unwrap();
+    let id = mesh.stream_named("north").unwrap();
+    rankcast_wire::first_of_era(&mesh, id, rankcast_wire::era_start(mesh.streams[&id].era + 1) - 1)
+}
+
+/// Gives a keeper another key, and signs that with the least era that `sign` takes. Returns the era's first number.
+fn raise_the_era_with_a_new_keeper(grid: &Grid, draft: &str, name: usize) -> u64 {
+    let keys = ["keygen show keeper-1", &format!("keygen node new-{name}")].map(|it| grid.ok(it));
+    let write = |era: &str| {
+        grid.write(
+            "topology.toml",
+            draft.replace(keys[0].trim(), keys[1].trim()).replace("era = 0", &format!("era = {era}")),
+        )
     };
-    let eras = BTreeSet::from_iter((0..SIDES).map(era_of));
-    assert!(eras.len() > 1, "keys choose no era");
-    assert_eq!(eras.len(), SIDES, "known bug: two sides order the same era");
+    write(&(rankcast_wire::era_of(first_number(grid)) + 1).to_string());
+    if let Some((_, advice)) = grid.run("topology sign", b"").err.split_once("Set `era = ") {
+        write(advice.split('`').next().unwrap());
+        grid.ok("topology sign");
+    }
+    first_number(grid)
+}
+
+/// Among 65 sides two must choose the same era, since there are only 64 to leap to.
+#[test]
+fn the_sides_of_a_split_use_different_numbers_if_each_has_changed_its_keepers() {
+    let grid = Grid::new();
+    let (draft, signed) = (grid.read("topology.toml"), fs::read(grid.path("topology.signed")).unwrap());
+    let mut firsts = Vec::from_iter((0..65).map(|side| {
+        grid.write("topology.signed", &signed);
+        fs::remove_dir_all(grid.path("history")).unwrap();
+        raise_the_era_with_a_new_keeper(&grid, &draft, side)
+    }));
+    firsts.sort_unstable();
+    assert!(BTreeSet::from_iter(firsts.iter().map(|&first| rankcast_wire::era_of(first))).len() > 1);
+    assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] > 10_000), "{firsts:?}");
+}
+
+#[test]
+fn numbers_stay_exact_in_json_through_many_orders_that_change_keepers() {
+    let grid = Grid::new();
+    let draft = grid.read("topology.toml");
+    let firsts = Vec::from_iter((0..65).map(|order| raise_the_era_with_a_new_keeper(&grid, &draft, order)));
+    assert!(firsts.is_sorted_by(|a, b| a < b) && firsts[64] < 1 << 53, "{firsts:?}");
 }
 
 #[test]

@@ -314,6 +314,21 @@ fn assert_fresh_after_half_an_upgrade(killed: &str, upgraded: &str) {
     assert!(events.contains(r#""stale":false"#), "known bug: it counts as stale: {events}");
 }
 
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: publishing halts")]
+fn from_0_4_publishing_goes_on_while_only_the_source_is_upgraded() {
+    let (mut grid, today) = released_mesh();
+    grid.pipe("publish source-1 --timeout 50s", b"before");
+    grid.binary = today;
+    grid.kill("source-1");
+    grid.start("source-1");
+    assert!(
+        grid.run("publish source-1 --timeout 5s", b"mixed").status.success(),
+        "known bug: publishing halts"
+    );
+}
+
 /// Only the release's code handles the command, from the log to the subscriber.
 #[test]
 #[ignore = "needs a release's binary"]

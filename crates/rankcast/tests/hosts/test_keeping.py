@@ -4,7 +4,7 @@ import json
 import shutil
 import tomllib
 
-from grid import LOG, Grid, eventually, known_bug, sh
+from grid import LOG, Grid, eventually, sh
 
 
 def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
@@ -74,5 +74,6 @@ def test_no_order_through_a_source_gives_up_what_a_running_keeper_holds(grid: Gr
     grid.start()
     eventually("the others", lambda: len(grid.shown("source-1").get("log", {}).get("runs", [])) == 2)
     order = grid.run("log", "restart", "north", "--yes", "--wait", "0s", "--via", "source-1")
-    with known_bug("only a monitor knows that the far keeper runs"):
-        assert order.returncode, order.stdout
+    assert order.returncode and "keeper-3 may be running" in order.stderr, order.stdout
+    grid.kill("keeper-3")
+    assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--via", "source-1")

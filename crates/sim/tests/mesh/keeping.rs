@@ -1,11 +1,11 @@
 //! What the whole mesh makes of a log whose keepers change, or lose a batch.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankcast_sim::Happening;
 use rankcast_topology::{Sample, StreamId};
 use rankcast_wire::{
-    Event, Lane,
+    Event, Lane, Seq,
     api::{self, Answer, Delivery, GapCause, Start},
     disk::{Op, Outcome, Request},
 };
@@ -42,33 +42,90 @@ fn damage(rig: &mut Rig, keeper: &str, batch: &[u8]) {
     disk.damage(8 * stored.windows(batch.len()).position(|bytes| bytes == batch).unwrap() as u64);
 }
 
-#[test]
-fn a_subscriber_gets_a_notice_for_the_one_due_batch_that_is_damaged_at_every_keeper() {
-    let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-    sample.draft.streams[0].keep_s = None;
-    let rig = &mut Rig::new(&sample);
-    rig.load(200);
-    rig.wait(50_000);
-    ["s-k1", "s-k2", "s-k3"].into_iter().for_each(|keeper| damage(rig, keeper, &payload(5, rig.batch_bytes)));
-    for name in ["s", "r", "x"] {
-        rig.world.kill(rig.id(name));
-        rig.world.start(rig.id(name));
-    }
-    let subscribe = api::Request::Subscribe { ticket: 0, from: Start::At(1), credit: 99, timely: false };
-    rig.world.request(rig.id("x"), Lane::Stream(StreamId(0)), subscribe);
-    let (mut got, mut gaps, mut misses) = (Vec::new(), Vec::new(), Vec::new());
-    let limit = rig.world.now() + Duration::from_secs(15);
+/// What a subscriber has got, and the misses that its receiver has logged.
+#[derive(Default)]
+struct Read {
+    batches: Vec<Seq>,
+    gaps: Vec<(Range<Seq>, GapCause)>,
+    misses: Vec<(Seq, Seq)>,
+}
+
+fn read(rig: &mut Rig, from: Start, seconds: u64) -> Read {
+    let lane = Lane::Stream(StreamId(0));
+    rig.world.request(
+        rig.id("x"),
+        lane,
+        api::Request::Subscribe { ticket: 0, from, credit: 9999, timely: false },
+    );
+    let (mut read, limit) = (Read::default(), rig.world.now() + Duration::from_secs(seconds));
     while let Some(happening) = rig.world.run_until(limit) {
         match happening {
-            Happening::Event(_, Event::Expired { first, last, .. }) => misses.push((first, last)),
+            Happening::Event(_, Event::Expired { first, last, .. }) => read.misses.push((first, last)),
             Happening::Event(..) => {}
             Happening::Reply(_, reply) => match reply.answer {
-                Answer::Delivery(Delivery::Batch { batch, .. }) => got.push(batch.seq()),
-                Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => gaps.push((seqs, cause)),
+                Answer::Delivery(Delivery::Batch { batch, .. }) => read.batches.push(batch.seq()),
+                Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => read.gaps.push((seqs, cause)),
                 _ => {}
             },
         }
     }
-    assert_eq!(got, [1, 2, 3, 4, 6, 7, 8, 9, 10]);
+    rig.world.request(rig.id("x"), lane, api::Request::Unsubscribe { ticket: 0 });
+    read
+}
+
+/// A log whose batches are all past the retention time, and that alone holds them.
+fn with_due_batches(prepare: impl FnOnce(&mut Rig)) -> Rig {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+    sample.draft.streams[0].keep_s = None;
+    let mut rig = Rig::new(&sample);
+    prepare(&mut rig);
+    rig.wait(50_000);
+    for name in ["s", "r", "x"] {
+        rig.world.kill(rig.id(name));
+        rig.world.start(rig.id(name));
+    }
+    rig
+}
+
+fn damage_everywhere(rig: &mut Rig, seq: usize) {
+    ["s-k1", "s-k2", "s-k3"]
+        .into_iter()
+        .for_each(|keeper| damage(rig, keeper, &payload(seq, rig.batch_bytes)));
+}
+
+#[test]
+fn a_subscriber_gets_a_notice_for_the_one_due_batch_that_is_damaged_at_every_keeper() {
+    let rig = &mut with_due_batches(|rig| rig.load(200));
+    damage_everywhere(rig, 5);
+    let Read { batches, gaps, misses } = read(rig, Start::At(1), 15);
+    assert_eq!(batches, [1, 2, 3, 4, 6, 7, 8, 9, 10]);
     assert_eq!((gaps, misses), (vec![(5..6, GapCause::Expired)], vec![(5, 5)]));
+}
+
+#[test]
+fn a_subscriber_passes_more_runs_of_damaged_batches_than_one_head_can_list() {
+    let rig = &mut with_due_batches(|rig| rig.load(12_000));
+    (2..600).step_by(2).for_each(|seq| damage_everywhere(rig, seq));
+    assert_eq!(read(rig, Start::At(1), 60).batches, Vec::from_iter((1..600).step_by(2).chain([600])));
+}
+
+#[test]
+fn due_batches_that_one_keeper_alone_has_room_for_hold_nobody_up_while_it_is_away_and_come_once_it_is_back() {
+    let rig = &mut with_due_batches(|rig| {
+        rig.load(12_000);
+        for keeper in ["s-k1", "s-k2"] {
+            let disk = rig.world.disk(rig.id(keeper));
+            disk.capacity = Some(disk.used() + disk.used() / 8);
+        }
+    });
+    rig.wait(15_000);
+    rig.world.kill(rig.id("s-k3"));
+    rig.wait(15_000);
+    let Read { batches, gaps, .. } = read(rig, Start::Oldest, 5);
+    let first = batches[0];
+    assert!(first > 1 && batches == Vec::from_iter(first..=600) && gaps.is_empty(), "{first}, {gaps:?}");
+    assert_eq!(read(rig, Start::At(1), 5).gaps, [(1..first, GapCause::Expired)]);
+    rig.world.start(rig.id("s-k3"));
+    rig.wait(3000);
+    assert_eq!(read(rig, Start::At(1), 5).batches, Vec::from_iter(1..=600));
 }

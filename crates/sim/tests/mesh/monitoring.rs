@@ -327,7 +327,6 @@ fn alarms_stay_on_show_for_as_long_as_a_receiver_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it is raised only once")]
 fn log_diverged_stays_on_show_for_as_long_as_the_log_is_lost() {
     let mut rig = Rig::new(&one_relay());
     rig.load(3000);
@@ -339,7 +338,7 @@ fn log_diverged_stays_on_show_for_as_long_as_the_log_is_lost() {
     rig.wait(30_000);
     assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()));
     rig.wait(620_000);
-    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()), "known bug: it is raised only once");
+    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()));
 }
 
 #[test]

@@ -749,8 +749,8 @@ fn no_subscription_fails_that_is_given_a_lost_batch_which_its_receiver_still_hol
     assert_eq!(grid.got, ["first", "older", "later"]);
 }
 
-/// The source is set up anew with another key and under `name`, and these others restart too.
-fn rebuilt(name: &str, revokes: bool, restarted: &[&str]) -> Grid {
+/// The source is set up anew with another key and under `name`, and others may `restart` too.
+fn rebuilt(name: &str, revokes: bool, restart: impl FnOnce(&mut Grid)) -> Grid {
     let mut grid = Grid::put_back();
     let mut sample = sample();
     let draft = &mut sample.draft;
@@ -764,7 +764,7 @@ fn rebuilt(name: &str, revokes: bool, restarted: &[&str]) -> Grid {
     let apply = Request::Apply { ticket: 2, topology: encode(grid.mesh.signed()) };
     grid.world.request(grid.id("r"), Lane::Mesh, apply);
     grid.wait(2000);
-    grid.restart(restarted);
+    restart(&mut grid);
     grid.wait(2000);
     for node in [name, "s-k1", "s-k2", "s-k3"] {
         let key = Sample::key(if node == name { "new" } else { node });
@@ -782,7 +782,7 @@ fn rebuilt(name: &str, revokes: bool, restarted: &[&str]) -> Grid {
 
 fn learns_what_its_former_key_committed(revokes: bool) {
     for (name, restarted) in [("s", &[][..]), ("s", &["r"]), ("successor", &[]), ("successor", &["r"])] {
-        let mut grid = rebuilt(name, revokes, restarted);
+        let mut grid = rebuilt(name, revokes, |grid| grid.restart(restarted));
         assert!(grid.committed == [1, 2] && grid.diverged, "{name} {restarted:?}: {:?}", grid.committed);
         assert_eq!(grid.world.counters(grid.id(name))[Counter::Malformed], 0);
         grid.restart_log();
@@ -799,4 +799,47 @@ fn a_source_that_is_set_up_anew_learns_what_its_former_key_committed() {
 #[test]
 fn so_it_does_if_that_key_is_revoked() {
     learns_what_its_former_key_committed(true);
+}
+
+#[test]
+fn after_a_blackout_the_witnesses_disks_show_what_a_revoked_key_committed() {
+    for forgetful in [&[][..], &["r"], &["x"]] {
+        let mut grid = rebuilt("s", true, |grid| {
+            grid.restart_on_their_disks(&["r", "x"]);
+            grid.restart(forgetful);
+        });
+        grid.publish("newer");
+        assert!(grid.committed == [1, 2] && grid.source_diverged, "{forgetful:?}: {:?}", grid.committed);
+    }
+}
+
+/// Both relays are down, and the log's nodes have started on disks that are `emptied` or put back.
+fn without_relays(emptied: bool) -> Grid {
+    let sample = Sample::new().stream("s", &["r", "q"]).receiver("x", &["r", "q"]);
+    let mut grid = Grid::put_back_in(sample, &["old"], |_| {});
+    ["r", "q"].into_iter().for_each(|name| grid.world.kill(grid.id(name)));
+    LOG.into_iter().filter(|_| emptied).for_each(|name| *grid.world.disk(grid.id(name)) = Default::default());
+    grid.restart(&LOG);
+    grid.wait(20_000);
+    grid.publish("new");
+    assert_eq!(grid.committed, [1, 2]);
+    grid
+}
+
+#[test]
+fn keepers_whose_disks_are_all_empty_wait_for_a_relay_too() {
+    let mut grid = without_relays(true);
+    grid.restart(&["q"]);
+    grid.wait(5000);
+    grid.publish("later");
+    assert!(grid.committed == [1, 2] && grid.source_diverged, "{:?}", grid.committed);
+}
+
+#[test]
+fn an_operators_takeover_ends_the_wait_for_a_relay() {
+    let mut grid = without_relays(false);
+    grid.world.request(grid.id("s"), STREAM, Request::Takeover { ticket: 3 });
+    grid.wait(1000);
+    grid.publish("later");
+    assert!(grid.committed.len() > 2);
 }

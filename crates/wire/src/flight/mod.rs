@@ -41,9 +41,20 @@ pub type Seq = u64;
 /// One run of one source as the stream's only writer. A later run has a higher epoch.
 pub type Epoch = u64;
 
-/// The first number of an era. An era's numbers last 278 years at 2,000 batches a second.
+/// The lowest number of an era. An era's numbers last 278 years at 2,000 batches a second.
 pub fn era_start(era: u16) -> Seq {
     (u64::from(era) << 44) + 1
+}
+
+/// The number of a stream's first batch in the era of `seq`, on the side of any split that used `seq`.
+pub fn first_of_era(
+    topology: &rankcast_topology::Topology,
+    stream: rankcast_topology::StreamId,
+    seq: Seq,
+) -> Seq {
+    let start = era_start(era_of(seq));
+    let firsts = topology.era_offsets(stream, era_of(seq)).map(|offset| start.saturating_add(offset));
+    firsts.filter(|&first| first <= seq).max().unwrap_or(start)
 }
 
 /// The era that a number belongs to.

@@ -1,0 +1,89 @@
+//! Orders whose only survivor has started on a last segment that is damaged.
+
+use std::ops::Range;
+
+use rankcast_wire::{
+    Seq,
+    api::{Publish, Request},
+    disk::{self, Op, Outcome},
+};
+
+use crate::{
+    archiving::keeping,
+    checker::check_converged_but_for,
+    keeping::flows,
+    publisher::{Load, publish},
+    regrouping::keepers,
+    world::{KEEPER, SOURCE, World, ms},
+};
+
+const BATCHES: Seq = 40;
+
+fn on_disk(world: &mut World, op: Op) -> Outcome {
+    world.hosts[KEEPER].disk.apply(disk::Request { token: 0, op }).result.unwrap()
+}
+
+/// Commits batches, some to an earlier segment, and zeroes the bytes that `damage` picks from the survivor's last.
+/// An order must then lose just the batches whose frames have changed.
+fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize) {
+    let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
+    for request in 1..=BATCHES {
+        if request == 11 {
+            world.kill(a);
+            world.start(a);
+            world.run(ms(500));
+        }
+        let publish = Publish { payload: format!("batch {request:04}").into(), ..publish("p", request) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+    }
+    world.run(ms(1500));
+    let history = world.writer(SOURCE).unwrap().history();
+    [SOURCE, b, c].into_iter().for_each(|host| world.wipe(host));
+    world.cut_power(a);
+    world.run(ms(100));
+
+    let Outcome::Listed(mut files) = on_disk(world, Op::List { prefix: "log-".into() }) else { panic!() };
+    let (file, len) = files.pop().unwrap();
+    let read = Op::Read { file: file.clone(), offset: 0, len: len as usize };
+    let Outcome::Read(stored) = on_disk(world, read) else { panic!() };
+    let mut bytes = stored.to_vec();
+    bytes[damage(&stored)].fill(0);
+    let is_hit = |&seq: &Seq| bytes[frame_of(&stored, seq)] != stored[frame_of(&stored, seq)];
+    let hit = Vec::from_iter((11..=BATCHES).filter(is_hit));
+    on_disk(world, Op::Replace { file, bytes: bytes.into() });
+
+    for _ in 0..restarts {
+        world.cut_power(a);
+        [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
+        world.run(ms(6000));
+    }
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, BATCHES + 1);
+    assert_eq!(world.writer(SOURCE).unwrap().history(), history);
+    let load = &mut Load::new();
+    assert!(flows(world, load));
+    load.finish(world);
+    let lost = world.writer(SOURCE).unwrap().lost();
+    check_converged_but_for(world, SOURCE, &lost);
+    assert_eq!((world.extent(SOURCE).unwrap().oldest, Vec::from_iter(lost.into_iter().flatten())), (1, hit));
+}
+
+fn frame_of(segment: &[u8], seq: Seq) -> Range<usize> {
+    let text = format!("batch {seq:04}");
+    let place = segment.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+    let frame_at =
+        |at: usize| at..at + 8 + u32::from_le_bytes(*segment[at..].first_chunk().unwrap()) as usize;
+    let mut frames = std::iter::successors(Some(frame_at(0)), |last| Some(frame_at(last.end)));
+    frames.find(|frame| frame.contains(&place)).unwrap()
+}
+
+#[test]
+fn an_order_loses_only_the_damaged_batch_of_a_survivors_last_segment_however_often_that_restarts() {
+    [1, 3].into_iter().for_each(|restarts| check_order_after(|segment| frame_of(segment, 20), restarts));
+}
+
+#[test]
+fn an_order_loses_only_the_batches_in_a_bad_sector_wherever_in_the_last_segment_that_lies() {
+    (0..20).for_each(|sector| check_order_after(|_| 512 * sector..512 * (sector + 1), 1));
+}

@@ -1,0 +1,13 @@
+# Operators were told to go on while keepers still lacked older batches
+
+**Found by** a tester (a model) of the operator's tools, on real processes, in 3b56dbcb.
+
+**How it showed.** Batches within `keep_s` were lost in four ways while keepers were replaced. After a cut of 1.5 s, a new disk raised `disk_refilled`. During one, `apply` deleted the old keepers. It also did so if one keeper that stayed had a small disk. And after a blackout, new keepers gave up all that the old ones held, if those started 10 s later.
+
+**Cause.** Each took "I hear of nobody who has it" for "nobody has it".
+
+**Fix.** A keeper is `copying` for as long as it lacks a batch that has not been given up, and names the peers that hold all of those. `apply` deletes no running keeper while one that stays has no such peer among those that stay. A peer that a run has never heard may hold whatever that keeper never had.
+
+**Tests.** `a_keeper_that_loses_its_peers_while_it_copies_…`, `keepers_that_restart_before_they_have_copied_…`, and the tests in `operator/seats.rs`.
+
+**Cost.** If the only holder is dead, `disk_refilled` and complete subscribers wait until it is deleted, or `keep_s` has passed.

@@ -1,0 +1,13 @@
+# A returning keeper expired everybody's batches by its old `keep_s`
+
+**Found by** a tester (a model) of the record of requests, on real processes.
+
+**How it showed.** `keep_s` was raised while a keeper was cut off. At its return every due batch expired, at all keepers.
+
+**Cause.** With no archive, a keeper took the writer's mark of what is due for the mark of expiry, and its peers took its word. The writer's mark came before the new version.
+
+**Fix.** It only lets its own copies go. It moves the mark of expiry only while full disks make it run the log's clock itself.
+
+**Test.** `a_keeper_that_has_missed_a_rise_of_keep_s_expires_nothing_at_the_others`.
+
+**Cost.** None.
