@@ -347,7 +347,10 @@ fn keepers_that_are_rebuilt_from_backups_with_new_keys_or_addresses_need_an_orde
         assert!(world.extent(STANDBY).is_none(), "{size} keepers");
         order_on(world, &side, |stream| stream.era += 1);
         take_over(world);
-        assert_eq!(offer(world, STANDBY, "q", 1), Some(rankcast_wire::era_start(1)));
+        assert_eq!(
+            offer(world, STANDBY, "q", 1),
+            Some(rankcast_wire::era_start(1) + world.mesh.era_offsets(STREAM, 1).sum::<u64>())
+        );
     }
 }
 
