@@ -6,8 +6,10 @@
 
 **Cause.** Nodes dropped a saved heartbeat under a revoked key. A source took empty keepers for a new deployment, and waited for no relay.
 
-**Fix.** Such a heartbeat is kept apart and passed on, as one in memory is, until a writer is heard. Empty keepers wait for a relay too, unless an order names their runs.
+**Fix.** Such a heartbeat is kept apart and passed on, as one in memory is, until a writer is heard. Empty keepers wait for a relay too, unless an order names their runs or the deployment is new. It is new if the source's folder has no event log yet, and no source was ever replaced.
 
 **Tests.** `after_a_blackout_the_witnesses_disks_show_what_a_revoked_key_committed` and `keepers_whose_disks_are_all_empty_wait_for_a_relay_too`.
 
-**Cost.** A new deployment whose log has several relays takes no batch until one of them is up, or an operator runs `takeover`.
+**Wrong guess.** At first every empty log waited, which stopped new deployments that start their relays last, as 0.5.0 allowed. So unused copies of all of a log's folders still pass for a new deployment. A backup from before format 6 does not wait either.
+
+**Cost.** A source that restarts before its new log has begun waits for one of several relays, or for `takeover`.
