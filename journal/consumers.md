@@ -46,7 +46,7 @@ At first `subscribe` gave up after 5 s, with status 0. That made ordinary script
 | one that starts after 7 s, as `ssh` may | 1 2 3 4 | 1 2 1 2 | 1 2 3 4 |
 | one that waits for the exit | 1 2 3 4 | 1 2 1 2 | hangs, with a warning after 5 s |
 
-Waiting costs time and no command. Its one victim hangs at its first try, whereas a slow reader would act twice on a bad day only. A child process that outlived the command and saved the position
+The hang has since been [mended](bugs/consumers-subscribe-waits-for-its-parent.md). Waiting costs time and no command. Its one victim hangs at its first try, whereas a slow reader would act twice on a bad day only. A child process that outlived the command and saved the position
 would serve all four, but a service manager ends it, and it holds the lock against the next run.
 Reading the rest back out of the pipe would serve both after a signal, but could take another writer's bytes.
 

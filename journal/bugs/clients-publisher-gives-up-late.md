@@ -60,7 +60,14 @@ Faster detection would have mended only the first, and would cut off sound sourc
 | a slow uplink, where a bundle of 200 KB outlasts the command's 10 s, or a far one, where opening takes five round trips | the source says `idle` when it owes nothing. That, and each step of opening, excuse the try for up to 30 s. They count after all if it fails, or a line that resets would be tried for ever |
 | a program that was stopped, and has yet to read its answers | a gap of 400 ms between looks at the clock does not count |
 
-A line that carries small packets and loses large ones looks like a slow one, so it still takes 30 s. A source's first pause after it fails may say `busy` for commits from before, which adds up to a quarter of the limit, or 0.5 s.
+A source's first pause after it fails may say `busy` for commits from before, which adds up to a quarter of the limit, or 0.5 s.
 A limit that is shorter than a commit takes now fails, as unknown, where it used to wait. A source of 0.4.0 says neither new thing, so a slow uplink to one needs a longer limit.
 
 `clients/python/tests/test_deadlines.py` holds the cases: four failed before, and the three above passed before and after. The expected failure is now its first test.
+
+## A line that loses only large packets
+
+It looked like a slow one, so any limit took 30 s. But TCP delivers nothing behind a lost packet. The source now says with `idle` how many bytes have come, and a line excuses a try only while that has grown within 1.5 s.
+
+`test_a_limit_holds_on_a_line_that_carries_replies…` was the expected failure. The test of a slow line held every byte for 6 s, which nothing can tell from that stall. It now trickles a batch for 6 s.
+So the cost is that an uplink which carries nothing for the limit and 1.5 s more fails a batch that it might yet have carried.

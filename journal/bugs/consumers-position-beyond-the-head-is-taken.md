@@ -6,7 +6,9 @@
 
 **Fix.** The client says how long it has been trying, and the receiver counts from then.
 
-**What is left.** If the batch before the number had been published, and only waited for its commit, no age can show the mistake. Such a start still has only its `unvouched` notice, as does a named consumer's.
+**What is left.** If the batch before the number had been published, and only waited for its commit, no age can show the mistake. Such a start still has only its `unvouched` notice. `a_bare_position_is_refused_though…` is its expected failure.
+
+**Checked by a second reader (a model).** A named consumer's start was left out with no need, and is now refused too, unless a kept position has taken its place. For the rest I looked for another witness. Nothing signed says when a batch was committed, and the receiver was away. Refusing every bare position that cannot be proved would refuse good ones.
 
 **Test.** `cli/read_ahead.rs`: `a_bare_position_that_the_log_passes_while_its_receiver_is_down…`.
 

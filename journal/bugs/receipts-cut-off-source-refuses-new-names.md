@@ -11,3 +11,5 @@
 **Test.** `cli/lost_receipts.rs`: `a_source_with_an_old_topology…`.
 
 **Cost.** While a listed source hangs, a true refusal comes up to 3 s later.
+
+**Again, with the writer away.** A tester (a model) of the clients found that the refusal still stood if the writer restarted during the wait. The client compared only the latest failures. It now remembers the highest version in any answer. `cli/lost_receipts.rs`: `a_standby_with_an_old_topology…`.

@@ -9,3 +9,5 @@
 **Fix.** A receiver holds one for each consumer, and a wait that names a consumer counts only its reply. A receiver remembers the numbers whose replies have made way. A wait that names nobody still gets the first, as promised: nothing says which other it could mean.
 
 **Test.** `cli/lost_receipts.rs`: `a_wait_that_names_a_consumer…`. `responder/replies.rs`: `no_second_reply_takes…`.
+
+**Checked by a second reader (a model).** For a wait that names nobody I weighed the last reply, all replies, and an error once there are two. The first can change after it has been given. The second breaks "one reply from each", on which programs of 0.5.0 rest. The third would depend on who is quicker. Each reply names its consumer, and `taken_by` picks one.

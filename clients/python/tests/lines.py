@@ -62,12 +62,21 @@ def _end(*ends: socket.socket) -> None:
             end.shutdown(socket.SHUT_RDWR)
 
 
-def _carry(source: socket.socket, sink: socket.socket, delay: Callable[[], float]) -> None:
+def _carry(
+    source: socket.socket,
+    sink: socket.socket,
+    delay: Callable[[], float],
+    rate: Callable[[], int | None] = lambda: None,
+) -> None:
     flying = queue.SimpleQueue[tuple[float, bytes]]()
 
     def land() -> None:
         for due, data in iter(flying.get, (0, b"")):
             time.sleep(max(0, due - time.monotonic()))
+            while (step := (rate() or 0) // 10) and len(data) > step:
+                sink.sendall(data[:step])
+                data = data[step:]
+                time.sleep(0.1)
             sink.sendall(data)
         _end(sink)
 
@@ -86,6 +95,7 @@ class Line:
         self.path = path
         self.doctor: Doctor | None = None
         self.request_delay = 0.0
+        self.request_bytes_a_second: int | None = None
         self.ends: list[socket.socket] = []
 
     def cut(self) -> None:
@@ -125,7 +135,7 @@ def line_to(mesh: Mesh, name: str) -> Iterator[Line]:
                 client, node = listener.accept()[0], socket.socket(socket.AF_UNIX)
                 line.ends += client, node
                 node.connect(f"{short}/{name}/api.sock")
-                _spawn(_carry, client, node, lambda: line.request_delay)
+                _spawn(_carry, client, node, lambda: line.request_delay, lambda: line.request_bytes_a_second)
                 _spawn(line.carry_replies, node, client)
 
         _spawn(accept)

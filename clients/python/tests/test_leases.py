@@ -7,10 +7,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import islice, pairwise
 from pathlib import Path
 
 import pytest
 from conftest import Mesh
+from lines import line_to
 
 from rankcast import Batch, Oldest, Publisher, State, StateChange, Subscriber
 
@@ -162,3 +164,18 @@ def test_a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
     with slow_line(mesh, monkeypatch) as line:
         assert line.tenth().age is not None, "a slow line must cost no batch its age"
         assert not line.has_ended()
+
+
+def test_a_far_reader_works_through_a_backlog_without_stopping_for_each_answer(mesh: Mesh) -> None:
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        for _ in range(100):
+            publisher.send(b"command")
+    with line_to(mesh, "receiver-1") as line:
+        line.request_delay = 0.8
+        with Subscriber([line.path], [Oldest("north")]) as subscriber:
+            times = []
+            for _ in islice((it for it in subscriber if isinstance(it, Batch)), 100):
+                times.append(time.monotonic())
+                time.sleep(0.05)
+    # Stopping after every 250 ms of work makes about twenty.
+    assert sum(later - earlier > 0.5 for earlier, later in pairwise(times)) < 8

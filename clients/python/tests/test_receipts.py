@@ -88,3 +88,13 @@ def test_a_batch_that_the_consumer_finds_too_old_is_not_taken(mesh: Mesh) -> Non
         assert failure.value.left_out == failure.value.lacking == ["receiver-1"]
         taken.wait("receiver-1", taken_by="c", timeout=50)
         assert pickle.loads(pickle.dumps(first)) == first
+
+
+def test_a_job_is_not_resumed_for_other_addressees(mesh: Mesh) -> None:
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        publisher.send(b"open", to="receiver-1").result()
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        for other in "receiver-2", "all":
+            with pytest.raises(Refused, match="other addressees"):
+                publisher.skip_sent([b"open", b"close"], to=other)
+        assert publisher.skip_sent([b"open", b"close"], to="receiver-1") == [b"close"]

@@ -149,7 +149,7 @@ RankcastStatus rankcast_next(RankcastSubscriber *subscriber,
                              uint32_t timeout_ms,
                              RankcastEvent *event);
 
-// For a consumer that has begun: whether a listed receiver did not answer, so that acknowledged batches may come again.
+// For a consumer that has begun: whether batches that an earlier run had may come again, as after a crash.
 bool rankcast_may_repeat(const RankcastSubscriber *subscriber);
 
 // For a consumer: answers a batch with up to 4,096 bytes. Do so before you acknowledge it.
@@ -170,7 +170,7 @@ RankcastStatus rankcast_ack(const RankcastSubscriber *subscriber);
 // For a consumer: waits until its acknowledgements are on a receiver's disk. Call it before you close.
 RankcastStatus rankcast_flush(const RankcastSubscriber *subscriber);
 
-// Frees a subscriber.
+// Frees a subscriber. A consumer first takes up to 0.25 s to tell its receivers that it has ended.
 void rankcast_subscriber_close(RankcastSubscriber *subscriber);
 
 #ifdef __cplusplus

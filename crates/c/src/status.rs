@@ -73,8 +73,14 @@ fn shield(call: impl FnOnce() -> Result<(), Failure>) -> Result<(), Failure> {
 
 /// Frees a handle.
 pub fn free<T>(handle: Option<Box<T>>) {
+    free_after(handle, drop);
+}
+
+pub fn free_after<T>(handle: Option<Box<T>>, last: impl FnOnce(T)) {
     _ = shield(|| {
-        drop(handle);
+        if let Some(handle) = handle {
+            last(*handle);
+        }
         Ok(())
     });
 }

@@ -9,7 +9,7 @@ use tokio::{runtime::Runtime, time::timeout};
 use crate::{
     arguments::{RankcastNode, copy, endpoints, given, text},
     millis, runtime,
-    status::{Failure, RankcastStatus, attempt, c_string, free, refused},
+    status::{Failure, RankcastStatus, attempt, c_string, free_after, refused},
 };
 
 /// Reads one stream in order, with no repeat and no silent skip.
@@ -146,7 +146,7 @@ pub unsafe extern "C" fn rankcast_next(
     })
 }
 
-/// For a consumer that has begun: whether a listed receiver did not answer, so that acknowledged batches may come again.
+/// For a consumer that has begun: whether batches that an earlier run had may come again, as after a crash.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_may_repeat(subscriber: Option<&RankcastSubscriber>) -> bool {
     subscriber.is_some_and(|it| it.subscriber.may_repeat(&it.stream))
@@ -198,8 +198,10 @@ pub extern "C" fn rankcast_flush(subscriber: Option<&RankcastSubscriber>) -> Ran
     })
 }
 
-/// Frees a subscriber.
+/// Frees a subscriber. A consumer first takes up to 0.25 s to tell its receivers that it has ended.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_subscriber_close(subscriber: Option<Box<RankcastSubscriber>>) {
-    free(subscriber);
+    free_after(subscriber, |RankcastSubscriber { subscriber, runtime, .. }| {
+        _ = runtime.block_on(async { timeout(millis(250), subscriber.close()).await });
+    });
 }

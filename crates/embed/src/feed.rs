@@ -143,10 +143,8 @@ impl Feed {
         FeedOptions { wait_for_missing: waits, timely, omit_unvouched, waited }: FeedOptions,
     ) -> Result<Self, Error> {
         let mesh = node.mesh();
-        if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Receiver) {
-            let name = mesh.node_name(node.node());
-            return Err(Error::Refused(format!("{name} is not a receiver; subscribe at one that is")));
-        }
+        let starts = Vec::from_iter(starts);
+        check(&mesh, node.node(), &starts, waits)?;
         let mut feed = Self {
             node: node.clone(),
             deployment: mesh.deployment,
@@ -163,25 +161,11 @@ impl Feed {
             history: 0,
             lent: VecDeque::new(),
         };
-        let mut names = HashSet::new();
         for (name, start) in starts {
-            if name.len() > MAX_NAME_BYTES {
-                return Err(Error::Refused(format!("a stream's name has {MAX_NAME_BYTES} bytes at most")));
-            }
-            if !names.insert(name.to_lowercase()) {
-                return Err(Error::Refused(format!("stream {name} has two starts; give it one")));
-            }
             let from = match start.within(mesh.deployment)? {
                 api::Start::At(next) => api::Start::AtSince(next, waited),
                 other => other,
             };
-            if feed.streams.len() == MAX_STREAMS {
-                return Err(Error::Refused(format!("a subscription has {MAX_STREAMS} streams at most")));
-            }
-            let id = taken(&mesh, node.node(), name);
-            if id.is_none() && !waits && matches!(start, Start::Oldest | Start::Now) {
-                return Err(not_taken(&mesh, node.node(), name));
-            }
             feed.queue.add_stream(now());
             feed.streams.push(Stream {
                 name: name.into(),
@@ -192,16 +176,17 @@ impl Feed {
                 run: 0,
                 reached: 0,
             });
-            match id {
+            match taken(&mesh, node.node(), name) {
                 Some(id) => feed.subscribe(feed.streams.len() - 1, id)?,
                 None => feed.miss(feed.streams.len() - 1),
             }
         }
-        match feed.streams.first() {
-            None => Err(Error::Refused("give at least one stream, and where to start in it".into())),
-            Some(first) if feed.has_nothing_to_read() => Err(not_taken(&mesh, node.node(), &first.name)),
-            Some(_) => Ok(feed),
-        }
+        Ok(feed)
+    }
+
+    /// Fails as [`open`](Self::open) would with this `wait_for_missing`, and subscribes to nothing.
+    pub fn check(node: &Handle, starts: &[(&str, Start)], wait_for_missing: bool) -> Result<(), Error> {
+        check(&node.mesh(), node.node(), starts, wait_for_missing)
     }
 
     fn subscribe(&mut self, index: usize, id: StreamId) -> Result<(), Error> {
@@ -281,6 +266,12 @@ impl Feed {
     /// should drop what it holds, and subscribe again here.
     pub fn is_recalled(&self) -> bool {
         self.queue.has_recalled_lent()
+    }
+
+    /// Ends the feed. Its receiver's receipts wait for its reader until the result is dropped.
+    pub fn hold_place(&mut self) -> impl Send + use<> {
+        self.queue.interrupt();
+        Vec::from_iter(self.streams.iter_mut().filter_map(|stream| stream.subscription.take()))
     }
 
     /// Unsubscribes from one stream, which falls silent. What has come is still handed out.
@@ -451,6 +442,34 @@ impl Start {
 /// The stream of this name, if `node` takes it.
 fn taken(mesh: &Mesh, node: NodeId, name: &str) -> Option<StreamId> {
     mesh.stream_named(name).filter(|&stream| mesh.carries(node, stream))
+}
+
+fn check(mesh: &Mesh, me: NodeId, starts: &[(&str, Start)], waits: bool) -> Result<(), Error> {
+    let refuse = |reason| Err(Error::Refused(reason));
+    if mesh.nodes.get(&me).is_none_or(|node| node.role != Role::Receiver) {
+        return refuse(format!("{} is not a receiver; subscribe at one that is", mesh.node_name(me)));
+    } else if starts.len() > MAX_STREAMS {
+        return refuse(format!("a subscription has {MAX_STREAMS} streams at most"));
+    }
+    let (mut names, is_missing) = (HashSet::new(), |name| !waits && taken(mesh, me, name).is_none());
+    for &(name, start) in starts {
+        if name.len() > MAX_NAME_BYTES {
+            return refuse(format!("a stream's name has {MAX_NAME_BYTES} bytes at most"));
+        } else if !names.insert(name.to_lowercase()) {
+            return refuse(format!("stream {name} has two starts; give it one"));
+        }
+        start.within(mesh.deployment)?;
+        if is_missing(name) && matches!(start, Start::Oldest | Start::Now) {
+            return Err(not_taken(mesh, me, name));
+        }
+    }
+    match starts.first() {
+        None => refuse("give at least one stream, and where to start in it".into()),
+        Some((first, _)) if starts.iter().all(|(name, _)| is_missing(name)) => {
+            Err(not_taken(mesh, me, first))
+        }
+        Some(_) => Ok(()),
+    }
 }
 
 fn not_taken(mesh: &Mesh, node: NodeId, name: &str) -> Error {

@@ -75,6 +75,8 @@ struct Standing {
     lease: Time,
     /// It is not live until the reader has reached this turn.
     live_from: u64,
+    /// The turn and the arrival of its next batch, if that has been held back for a tie.
+    held: Option<(u64, Time)>,
     told: Option<StreamState>,
     ages: Ages,
 }
@@ -125,7 +127,9 @@ impl Queue {
         if take != Take::Lend && shared.lent.is_empty() {
             shared.judge_reader(now);
         }
-        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take, now)), &shared.ended) {
+        // A batch that is found to be held back may change a state.
+        let next = shared.notice(now).or_else(|| shared.pop(take, now)).or_else(|| shared.notice(now));
+        Poll::Ready(match (next, &shared.ended) {
             (Some(entry), _) => Ok(entry),
             (None, Some(End::Refused(reason))) => Err(Error::Refused(reason.clone())),
             (None, Some(End::Interrupted | End::Recalled)) => Err(Error::Interrupted),
@@ -208,12 +212,14 @@ impl Queue {
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
         let heard = shared.streams.iter().filter(|standing| standing.told != Some(StreamState::Silent));
-        let is_live = shared.streams.iter().any(|standing| standing.told == Some(StreamState::Live));
+        let live = shared.streams.iter().filter(|standing| standing.told == Some(StreamState::Live));
+        let is_live = live.clone().next().is_some();
         let unread = shared.unread().filter(|_| is_live && shared.lent.is_empty());
         let held = shared.streams.iter().filter_map(|standing| standing.ages.held_until);
         heard
             .map(|standing| standing.lease)
             .chain(held)
+            .chain(live.filter_map(|standing| Some(standing.held?.1 + BEHIND)))
             .chain(unread.map(|(_, arrived)| arrived + BEHIND))
             .min()
     }
@@ -272,7 +278,7 @@ impl Shared {
         };
         let standing = &mut self.streams[stream];
         standing.resume = Some(api::Start::After { next: batch.seq(), history: batch.follows() });
-        standing.reported = standing.reported.map(short_of_live);
+        (standing.reported, standing.held) = (standing.reported.map(short_of_live), None);
         self.entries.retain(|(turn, entry)| entry.stream != stream || *turn < first);
         self.recalled.push(stream);
     }
@@ -329,7 +335,12 @@ impl Shared {
         if take == Take::Notices {
             return None;
         }
-        let is_ready = |(_, it): &mut (_, Entry)| self.streams[it.stream].ages.release(&mut it.delivery, now);
+        let is_ready = |(turn, it): &mut (u64, Entry)| {
+            let standing = &mut self.streams[it.stream];
+            let is_ready = standing.ages.release(&mut it.delivery, now);
+            standing.held = standing.held.or(Some((*turn, it.arrived))).filter(|_| !is_ready);
+            is_ready
+        };
         let Some(place) = self.entries.iter_mut().position(is_ready) else {
             // No tie will come for what is left, so its reader had better subscribe again.
             self.entries.retain(|_| self.ended.is_none());
@@ -363,6 +374,10 @@ impl Shared {
         let (reached, ended) = (self.unread().map_or(self.turns, |(turn, _)| turn), self.ended.is_some());
         let draining = ended && !self.entries.is_empty();
         self.streams.iter_mut().enumerate().find_map(|(stream, standing)| {
+            if standing.held.is_some_and(|(_, arrived)| now.since(arrived) >= BEHIND) {
+                standing.live_from = self.turns;
+            }
+            let reached = standing.held.map_or(reached, |(turn, _)| turn.min(reached));
             let (begin, history) = standing.begin.take().unzip();
             let delivery = begin.map(Delivery::Begin).or_else(|| {
                 let state = match standing.reported {
@@ -640,6 +655,22 @@ mod tests {
         assert_eq!(ages(&queue, Take::Read, 20), [(1, Some(40), false)]);
         assert_eq!(queue.deadline(), Some(secs(65)));
         assert_eq!(ages(&queue, Take::Read, 65), [(0, None, true)]);
+    }
+
+    #[test]
+    fn a_stream_is_not_live_while_its_next_batch_has_long_awaited_a_tie() {
+        let queue = Queue::default();
+        let inlet = add_with_batch(&queue);
+        inlet.push(Answer::Lease(secs(99)), Time(0));
+        let mut shared = queue.lock();
+        (shared.streams[0].reported, shared.streams[0].told) =
+            (Some(StreamState::Live), Some(StreamState::Live));
+        drop(shared);
+        assert_eq!(drain(&queue, Take::Lend, secs(21)), ["0: State(Behind)"]);
+        inlet.push(tie(1, 21, 21), secs(21));
+        assert_eq!(ages(&queue, Take::Lend, 21), [(0, Some(21), false)]);
+        queue.confirm(1, secs(21));
+        assert_eq!(drain(&queue, Take::Lend, secs(21)), ["0: State(Live)"]);
     }
 
     #[test]

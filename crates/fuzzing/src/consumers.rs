@@ -17,7 +17,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         owner: "user:0".into(),
         positions: [("s", 1), ("t", 2), ("Öst", u64::MAX)].map(position).into(),
         holder: Default::default(),
-        holder_age: None,
+        holder_born: None,
+        is_unsettled: false,
+        interrupted: false,
+        sent: [].into(),
         connected: false,
     };
     let file = serde_json::json!({ "consumers": (["a", "b"].map(consumer)) });

@@ -24,6 +24,12 @@ pub fn now() -> Time {
     Time((SUSPENDED.load(Relaxed) + nanos(ClockId::MonotonicRaw)) as u64 / 1_000) + HEAD_START
 }
 
+/// What [`now`] counts from: the machine's boot, and the shift that a container may have.
+pub(crate) fn identity() -> Option<(Vec<u8>, Vec<u8>)> {
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some((boot, std::fs::read("/proc/self/timens_offsets").unwrap_or_default()))
+}
+
 /// The wall clock in Unix microseconds.
 pub fn wall() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)

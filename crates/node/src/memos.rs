@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io::{self, Read, Write},
     sync::Mutex,
 };
@@ -33,9 +33,7 @@ pub(crate) struct Memos {
 
 impl Memos {
     pub(crate) fn load(folder: &Folder) -> Self {
-        let clock = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|boot| {
-            // A container may have its clock shifted.
-            let shift = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+        let clock = crate::clock::identity().map(|(boot, shift)| {
             blake3::hash(&encode(&(boot, shift, folder.mesh.deployment, folder.node))).into()
         });
         let mut bytes = Vec::new();

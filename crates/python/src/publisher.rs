@@ -87,10 +87,22 @@ impl Publisher {
         Ok(Outcomes(Owned::new(Arc::clone(&self.0))?))
     }
 
-    fn skip_sent(&self, py: Python<'_>, batches: Vec<PyBackedBytes>) -> PyResult<Wait> {
+    fn skip_sent(
+        &self,
+        py: Python<'_>,
+        batches: Vec<PyBackedBytes>,
+        to: Option<Vec<String>>,
+    ) -> PyResult<Wait> {
         let batches = tokio_stream::iter(batches.into_iter().map(|batch| Bytes::copy_from_slice(&batch)));
-        let check = lock(&self.0.state).publisher.as_ref().map(|publisher| publisher.skip_sent(batches));
-        Wait::new(check.ok_or_else(|| exception(py, &Error::Refused(CLOSED.into())))?)
+        let state = lock(&self.0.state);
+        match (&state.publisher, to) {
+            (Some(publisher), Some(to)) => Wait::new(publisher.skip_sent_to(to, batches)),
+            (Some(publisher), None) => Wait::new(publisher.skip_sent(batches)),
+            (None, _) => {
+                drop(state);
+                Err(exception(py, &Error::Refused(CLOSED.into())))
+            }
+        }
     }
 
     /// Gives the request's number. It holds nothing while it waits, so that other threads, and a signal's handler on

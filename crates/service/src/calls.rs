@@ -31,11 +31,11 @@ type Reply<T> = Result<Response<T>, Status>;
 pub type Requests<Q> = BoxStream<'static, Result<Q, Status>>;
 
 pub struct Calls {
-    node: Handle,
+    pub node: Handle,
     sessions: Arc<Sessions>,
     tied: TiedCalls,
     terms: Terms,
-    quotas: Quotas,
+    pub quotas: Quotas,
 }
 
 impl Calls {

@@ -6,7 +6,10 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     task::{Context, Poll},
 };
@@ -38,6 +41,8 @@ pub struct Connection {
     accepted: Turn,
     all: Connections,
     hung_up: Arc<AtomicBool>,
+    /// The bytes that have been read from its socket.
+    pub received: Arc<AtomicU64>,
     /// It lasts as long as the socket.
     pub presence: Weak<()>,
 }
@@ -50,8 +55,14 @@ impl Connections {
     pub fn accept<S>(&self, stream: S, peer: Peer) -> Accepted<S> {
         let accepted = lock(&self.0).next_turn();
         let (all, present) = (self.clone(), Arc::new(()));
-        let connection =
-            Connection { peer, accepted, all, hung_up: Arc::default(), presence: Arc::downgrade(&present) };
+        let connection = Connection {
+            peer,
+            accepted,
+            all,
+            hung_up: Arc::default(),
+            received: Arc::default(),
+            presence: Arc::downgrade(&present),
+        };
         Accepted { stream, connection, present, _open: None }
     }
 
@@ -121,6 +132,10 @@ pub struct Accepted<S> {
 }
 
 impl<S> Accepted<S> {
+    pub fn socket(&self) -> &S {
+        &self.stream
+    }
+
     /// Puts the socket on this thread's runtime. The receiver resolves when the socket is dropped.
     pub fn register<T>(
         self,
@@ -153,7 +168,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Accepted<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.connection.received.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+        read
     }
 }
 

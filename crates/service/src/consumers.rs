@@ -56,20 +56,20 @@ impl Consuming {
         let holder = read_holder(first.holder.take(), owner)?;
         let brought = read_positions(node, std::mem::take(&mut first.acknowledged))?;
         let own: BTreeSet<_> = brought.iter().map(|position| position.stream.to_lowercase()).collect();
+        check_starts(node, &holder, &own, first.starts.clone(), first.wait_for_missing)?;
         let (hold, consumer) = consumers(node)?.hold(&holder, brought).map_err(status)?;
-        let kept: BTreeMap<_, _> =
-            consumer.positions.iter().map(|it| (it.stream.to_lowercase(), it)).collect();
-        for kind in first.starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
-            let (start::Kind::At(proto::Position { stream, .. })
-            | start::Kind::Oldest(stream)
-            | start::Kind::Now(stream)) = kind;
-            let key = stream.to_lowercase();
-            if let Some(position) = kept.get(&key).filter(|_| !own.contains(&key)) {
-                *kind =
-                    start::Kind::At(proto::Position { stream: stream.clone(), ..write_position(position) });
-            }
+        let given = first.starts.clone();
+        resume(node, (&consumer.name, &consumer.positions), &own, &mut first.starts);
+        if first.starts != given {
+            // Its last holder may have reached that position meanwhile.
+            first.waited_ms = 0;
         }
-        let acknowledged = kept.into_iter().filter(|(_, it)| it.acknowledged).map(|(key, _)| key).collect();
+        let acknowledged = consumer
+            .positions
+            .iter()
+            .filter(|it| it.acknowledged)
+            .map(|it| it.stream.to_lowercase())
+            .collect();
         let sending = (!first.readings).then(BTreeMap::new);
         Ok(Self {
             node: node.clone(),
@@ -161,6 +161,45 @@ impl Consuming {
     }
 }
 
+/// Puts a consumer's positions in place of the starts, but for the streams in which the client brings its `own`.
+fn resume(
+    node: &Handle,
+    (name, kept): (&str, &[Position]),
+    own: &BTreeSet<String>,
+    starts: &mut [proto::Start],
+) {
+    let kept: BTreeMap<_, _> = kept.iter().map(|it| (it.stream.to_lowercase(), it)).collect();
+    for kind in starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
+        let (start::Kind::At(proto::Position { stream, .. })
+        | start::Kind::Oldest(stream)
+        | start::Kind::Now(stream)) = &*kind;
+        let (stream, key) = (stream.clone(), stream.to_lowercase());
+        if let Some(position) = kept.get(&key).filter(|_| !own.contains(&key)) {
+            *kind = start::Kind::At(proto::Position { stream, ..write_position(position) });
+        } else if matches!(kind, start::Kind::Now(_)) && node.consumers().has_lost(name, &key) {
+            *kind = start::Kind::Oldest(stream);
+        }
+    }
+}
+
+/// Fails as the holder's subscription would, before that has ended another's.
+fn check_starts(
+    node: &Handle,
+    holder: &Holder,
+    own: &BTreeSet<String>,
+    mut starts: Vec<proto::Start>,
+    wait_for_missing: bool,
+) -> Result<(), Status> {
+    let kept = consumers(node)?.get(&holder.name).map(|it| it.positions).unwrap_or_default();
+    // A kept position of another deployment is refused later, with the way out.
+    let deployment = node.mesh().deployment;
+    let kept = Vec::from_iter(kept.into_iter().map(|it| Position { deployment, ..it }));
+    resume(node, (&holder.name, &kept), own, &mut starts);
+    let starts: Vec<_> = starts.into_iter().map(subscribe::read_start).collect::<Result<_, _>>()?;
+    let starts = Vec::from_iter(starts.iter().map(|(name, start)| (name.as_str(), *start)));
+    Feed::check(node, &starts, wait_for_missing).map_err(subscribe::status)
+}
+
 /// The streams that a request starts at `now`.
 pub fn from_now(first: &proto::SubscribeRequest) -> BTreeSet<String> {
     let now = |start: &proto::Start| match &start.kind {
@@ -203,17 +242,16 @@ pub async fn acknowledge(
     if holder.rank.instance != 0 {
         holder.presence = connection.presence;
     }
+    if !request.starts.is_empty() {
+        check_starts(node, &holder, &BTreeSet::new(), request.starts, false)?;
+    }
     let moves = readings::with_positions(node, read_positions(node, request.positions)?, request.readings);
-    let consumer = consumers.acknowledge(&holder, moves).map_err(status)?;
+    let consumer =
+        consumers.acknowledge(&holder, moves, request.end.map(|end| end.reached)).map_err(status)?;
     if request.sync {
         consumers.sync().await.map_err(Status::unavailable)?;
     }
-    let (age, sent) = consumers.ever_sent(&consumer.name);
-    Ok(proto::Consumer {
-        sent: sent.collect(),
-        receiver_age_us: age.as_micros() as u64,
-        ..write_consumer(consumer)
-    })
+    Ok(write_consumer(node, consumer))
 }
 
 pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyRequest) -> Result<(), Status> {
@@ -258,11 +296,13 @@ async fn is_piece(node: &Handle, stream: &str, seq: u64) -> Result<bool, rankcas
 }
 
 pub fn get(node: &Handle, name: &str) -> Result<proto::Consumer, Status> {
-    consumers(node)?.get(name).map(write_consumer).map_err(status)
+    consumers(node)?.get(name).map(|it| write_consumer(node, it)).map_err(status)
 }
 
 pub fn list(node: &Handle) -> Result<proto::ConsumerList, Status> {
-    Ok(proto::ConsumerList { consumers: consumers(node)?.list().into_iter().map(write_consumer).collect() })
+    Ok(proto::ConsumerList {
+        consumers: consumers(node)?.list().into_iter().map(|it| write_consumer(node, it)).collect(),
+    })
 }
 
 pub async fn delete(node: &Handle, operator: &Identity, name: &str) -> Result<(), Status> {
@@ -322,13 +362,26 @@ fn write_position(position: &Position) -> proto::Position {
 }
 
 fn write_consumer(
-    Consumer { name, owner, positions, connected, holder, holder_age, .. }: Consumer,
+    node: &Handle,
+    Consumer { name, owner, positions, connected, holder, holder_born, sent, interrupted, .. }: Consumer,
 ) -> proto::Consumer {
     let [acknowledged, begun] = [true, false]
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
-    let (Rank { started_us, instance }, age_us) = (holder, holder_age.map(|age| age.as_micros() as u64));
+    let (Rank { started_us, instance }, age_us) =
+        (holder, holder_born.map(|born| born.age().as_micros() as u64));
     let holder = Some(proto::Holder { name: name.clone(), started_us, returning: true, instance, age_us });
-    proto::Consumer { name, owner, connected, acknowledged, begun, holder, ..Default::default() }
+    let (sent, receiver_age_us) = (sent.into_iter().collect(), node.consumers().age().as_micros() as u64);
+    proto::Consumer {
+        name,
+        owner,
+        connected,
+        acknowledged,
+        begun,
+        holder,
+        sent,
+        receiver_age_us,
+        interrupted,
+    }
 }
 
 fn status(refusal: Refusal) -> Status {

@@ -1,8 +1,8 @@
 //! The receivers that a call's names stand for.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use rankcast_topology::{Directory, Hash, Mesh, NodeId, StreamId};
+use rankcast_topology::{Badge, Directory, Hash, Mesh, NodeId, StreamId};
 
 /// One call's directory, which follows the topology.
 #[derive(Default)]
@@ -19,4 +19,22 @@ impl Names {
         self.0.take_if(|(made_for, _)| *made_for != key);
         self.0.get_or_insert_with(|| (key, Directory::new(mesh, stream))).1.resolve(names)
     }
+}
+
+/// What the receivers that had these names and badges are called now. Below format 6 a new key brings a new badge.
+pub fn present_names(mesh: &Mesh, names: &[String], badges: &[u64]) -> Result<Vec<String>, String> {
+    if names.len() != badges.len() {
+        return Err("give one badge for each receiver".into());
+    }
+    let by_badge = std::cell::LazyCell::new(|| {
+        BTreeMap::from_iter(mesh.nodes.keys().filter_map(|&id| Some((mesh.badge(id)?, id))))
+    });
+    let find = |(name, badge): (&String, &u64)| {
+        let (named, badge) = (mesh.node_named(name), Badge(badge.to_le_bytes()));
+        let unchanged = named.filter(|&id| mesh.badge(id) == Some(badge));
+        let id = unchanged.or_else(|| by_badge.get(&badge).copied()).or(named);
+        id.map(|id| mesh.node_name(id))
+            .ok_or_else(|| format!("{name} has left the topology without confirming the batch"))
+    };
+    names.iter().zip(badges).map(find).collect()
 }

@@ -11,6 +11,7 @@ mod directory;
 mod history;
 mod lanes;
 mod listen;
+mod metering;
 mod outstanding;
 mod progress;
 mod publish;

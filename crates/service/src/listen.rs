@@ -4,15 +4,15 @@ use std::{
     fs::{self, Permissions},
     io,
     net::Shutdown,
-    os::{fd::AsFd, unix::fs::PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use futures_util::{
-    Stream, StreamExt,
+    FutureExt, Stream, StreamExt,
     future::{self, Either},
     stream,
 };
@@ -43,6 +43,7 @@ use crate::{
     access::{Access, Identity},
     calls::Calls,
     connection::{Accepted, Connection, Connections, Peer},
+    metering::Meter,
     rings,
     threads::Threads,
 };
@@ -55,7 +56,7 @@ const MAX_CALLS_ON_A_CONNECTION: u32 = 64;
 /// The HTTP/2 library ends a connection whose unread frames, at 256 B each, come to half of its window. A call that is
 /// pushed back can fill its own window with frames of 8 B, so this leaves room for two such, or more with real offers.
 const REQUESTS_WINDOW: u32 = 2 * 2 * 256 * (CALL_WINDOW / 8);
-/// Users with no grant get this many connections between them, for long enough to be told so.
+/// Users with no grant or no quota left get this many connections between them, for long enough to be told so.
 const MAX_STRANGERS: usize = 8;
 const STRANGER_TIME: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
@@ -110,33 +111,42 @@ impl Listeners {
         let (connections, porch) = (Connections::default(), Porch::default());
         let (calls, threads) = (Arc::new(Calls::new(node.clone(), connections.clone())), Threads::new(&node));
         let grpc = RankcastServer::from_arc(Arc::clone(&calls));
-        let (grants, known) = (Arc::clone(&access), porch.clone());
+        let (grants, known, counted) = (Arc::clone(&access), porch.clone(), Arc::clone(&calls));
         let service = tower::service_fn(move |mut request: http::Request<Body>| {
-            let limit = match admit(&mut request, &grants, &known) {
-                Ok(limit) => limit,
+            let (limit, meter) = match admit(&mut request, &grants, &known, &counted) {
+                Ok(admitted) => admitted,
                 Err(refusal) => return Either::Left(future::ok(refusal.into_http())),
             };
-            Either::Right(grpc.clone().max_decoding_message_size(limit).oneshot(request))
+            let request = request.map(|body| meter.clone().watch(body));
+            Either::Right(
+                grpc.clone().max_decoding_message_size(limit).oneshot(request).inspect(|_| drop(meter)),
+            )
         });
 
         let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+        let is_welcome = |uid, present: &Weak<()>| {
+            let user = Identity::User(uid);
+            access.knows(&user) && calls.quotas.connect(&node, &user, present).is_ok()
+        };
         let local = accept(unix(local), &node, |stream| {
-            let uid = screen(&stream, &access, &strangers)?;
+            let uid = stream.peer_cred().ok()?.uid();
             let accepted = connections.accept(stream.into_std().ok()?, Peer::User(uid));
+            if !is_welcome(uid, &accepted.connect_info().presence) {
+                hang_up_soon(accepted.socket(), &strangers)?;
+            }
             threads
                 .serve(server().serve_with_incoming(service.clone(), only(accepted, UnixStream::from_std)));
             Some(())
         });
         let rings = accept(unix(rings), &node, |stream| {
-            let uid = stream
-                .peer_cred()
-                .ok()
-                .map(|peer| peer.uid())
-                .filter(|&uid| access.knows(&Identity::User(uid)))?;
+            let (uid, present) = (stream.peer_cred().ok()?.uid(), Arc::new(()));
+            is_welcome(uid, &Arc::downgrade(&present)).then_some(())?;
             let (socket, connection) =
                 (stream.into_std().ok()?, connections.accept((), Peer::User(uid)).connect_info());
             let (access, calls) = (Arc::clone(&access), Arc::clone(&calls));
-            threads.serve(async move { rings::serve(socket, connection, &access, &calls).await });
+            threads.serve(async move {
+                rings::serve(socket, connection, &access, &calls).inspect(|_| drop(present)).await
+            });
             Some(())
         });
         let remote = async {
@@ -171,8 +181,13 @@ fn only<S, T>(
         .flat_map(|(socket, closed)| stream::iter([Ok(socket)]).chain(stream::pending()).take_until(closed))
 }
 
-/// Checks a call's grant before any of its request is read, and says how large that may be.
-fn admit(request: &mut http::Request<Body>, access: &Access, porch: &Porch) -> Result<usize, Status> {
+/// Checks a call's grant and quota before any of its request is read, and says how large that may be.
+fn admit(
+    request: &mut http::Request<Body>,
+    access: &Access,
+    porch: &Porch,
+    calls: &Calls,
+) -> Result<(usize, Meter), Status> {
     let who = access.admit(request.extensions())?;
     let method = request.uri().path().rsplit('/').next().unwrap_or_default();
     access.require(&who, method, request.extensions())?;
@@ -181,11 +196,16 @@ fn admit(request: &mut http::Request<Body>, access: &Access, porch: &Porch) -> R
         "Describe" => MAX_DESCRIBE_BYTES,
         _ => MAX_REQUEST_BYTES,
     };
-    if let Some(&Connection { peer: Peer::Address(address), .. }) = request.extensions().get() {
-        porch.admit(address);
+    if let Some(Connection { peer, presence, .. }) = request.extensions().get() {
+        calls.quotas.connect(&calls.node, &who, presence)?;
+        if let &Peer::Address(address) = peer {
+            porch.admit(address);
+        }
     }
+    let is_streaming = matches!(method, "Publish" | "Subscribe" | "Consume" | "CheckSent" | "Wait");
+    let meter = Meter::new(calls.quotas.open_grpc(&calls.node, &who)?, is_streaming);
     request.extensions_mut().insert(who);
-    Ok(limit)
+    Ok((limit, meter))
 }
 
 fn server() -> Server {
@@ -247,18 +267,13 @@ async fn accept<S>(
     }
 }
 
-/// Lets a connection in, and says whose it is. Without the limits on strangers, any local user could use up the node's
-/// descriptors.
-fn screen(stream: &UnixStream, access: &Access, strangers: &Arc<Semaphore>) -> Option<u32> {
-    let uid = stream.peer_cred().ok()?.uid();
-    if !access.knows(&Identity::User(uid)) {
-        let place = Arc::clone(strangers).try_acquire_owned().ok()?;
-        let socket = std::os::unix::net::UnixStream::from(stream.as_fd().try_clone_to_owned().ok()?);
-        tokio::spawn(async move {
-            sleep(STRANGER_TIME).await;
-            let _ = socket.shutdown(Shutdown::Both);
-            drop(place);
-        });
-    }
-    Some(uid)
+/// Lets a connection in only to be refused. Without this limit, any local user could use up the node's descriptors.
+fn hang_up_soon(socket: &std::os::unix::net::UnixStream, strangers: &Arc<Semaphore>) -> Option<()> {
+    let (place, socket) = (Arc::clone(strangers).try_acquire_owned().ok()?, socket.try_clone().ok()?);
+    tokio::spawn(async move {
+        sleep(STRANGER_TIME).await;
+        let _ = socket.shutdown(Shutdown::Both);
+        drop(place);
+    });
+    Some(())
 }

@@ -5,7 +5,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -34,11 +34,13 @@ pub struct Owed {
     /// Its opening, and the offers that have been read.
     answers: AtomicUsize,
     reading: Notify,
+    /// The bytes that have come on its connection.
+    received: Arc<AtomicU64>,
 }
 
 impl Owed {
-    pub fn new() -> Arc<Self> {
-        Arc::new(Self { answers: AtomicUsize::new(1), reading: Notify::new() })
+    pub fn new(received: Arc<AtomicU64>) -> Arc<Self> {
+        Arc::new(Self { answers: AtomicUsize::new(1), reading: Notify::new(), received })
     }
 
     /// A request has come with so many offers. With none, it asks for the clock.
@@ -96,15 +98,16 @@ struct Call {
 impl Call {
     async fn next(&mut self) -> Option<Result<proto::PublishReply, Status>> {
         let reply = tokio::select! {
-            biased;
-            reply = self.replies.next() => reply?.inspect(|reply| self.owed.answered(reply)),
-            () = self.owed.reading.notified() => Ok(Default::default()),
-            () = sleep(self.pause) => {
-                let before = std::mem::replace(&mut self.committed, self.node.counters()[Counter::Acknowledged]);
-                let owes = self.owed.any();
-                Ok(proto::PublishReply { busy: owes && self.committed > before, idle: !owes, ..Default::default() })
-            }
-        };
+                    biased;
+                    reply = self.replies.next() => reply?.inspect(|reply| self.owed.answered(reply)),
+                    () = self.owed.reading.notified() => Ok(Default::default()),
+                    () = sleep(self.pause) => {
+                        let before = std::mem::replace(&mut self.committed, self.node.counters()[Counter::Acknowledged]);
+                        let owes = self.owed.any();
+        let received_bytes = if owes { 0 } else { self.owed.received.load(Relaxed) };
+                        Ok(proto::PublishReply { busy: owes && self.committed > before, idle: !owes, received_bytes, ..Default::default() })
+                    }
+                };
         self.opened |= reply.as_ref().is_ok_and(|reply| reply.opened.is_some());
         let clock = self.opened.then(|| self.node.stream_clock());
         let (clock_us, clock_id) = clock.map(|clock| (clock.at(now()).0, clock.since)).unzip();

@@ -59,7 +59,7 @@ pub async fn open(
     let may_date = (open.clock || open.progress) && offers.is_empty();
     let check_first =
         move |offer: &proto::Offer| if may_date && offer.made_us.is_some() { Ok(()) } else { check_early() };
-    let owed = Owed::new();
+    let owed = Owed::new(Arc::clone(&connection.received));
     let (first, asked) = (Some(offers).filter(|offers| !offers.is_empty()), Arc::clone(&owed));
     let offers = stream::iter(first.map(Ok)).chain(requests.map_ok(|request| request.offers));
     let offers = offers.inspect_ok(move |offers| asked.asked(offers.len()));

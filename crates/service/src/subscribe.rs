@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures_util::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{BoxStream, Fuse},
 };
 use prost::Message;
@@ -22,7 +22,7 @@ use rankcast_node::{Handle, now};
 use rankcast_order::Head;
 use rankcast_topology::Signed;
 use rankcast_wire::{api::NO_ROOM, decode};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::{
     access::Identity,
@@ -36,6 +36,8 @@ use crate::{
 };
 
 const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// A client that has been told to subscribe again has done so by then, unless it is far away.
+const TO_RETURN: Duration = Duration::from_secs(2);
 
 /// A call of `Consume` has an `owner`.
 pub async fn open(
@@ -57,8 +59,7 @@ pub async fn open(
         wait_for_missing: first.wait_for_missing,
         timely: first.timely,
         omit_unvouched: !first.all_gaps,
-        // A consumer may start at a position that its last holder reached meanwhile.
-        waited: Duration::from_millis(if owner.is_some() { 0 } else { first.waited_ms.into() }),
+        waited: Duration::from_millis(first.waited_ms.into()),
     };
     let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
         .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
@@ -79,6 +80,8 @@ pub async fn open(
         all_gaps: first.all_gaps,
         passed: first.passed,
         end: None,
+        may_linger: first.ended,
+        is_cut_short: false,
         owed,
         heard_us: first.clock_us,
         _quota: quota,
@@ -107,6 +110,10 @@ struct Call {
     passed: bool,
     /// What ends the call, once the events before it have been sent.
     end: Option<Status>,
+    /// Whether it can stay open once its feed has ended, so that receipts still wait for a reader that is busy.
+    may_linger: bool,
+    /// Whether its feed has ended while the client had unread batches.
+    is_cut_short: bool,
     /// Whether a request waits for a reply.
     owed: bool,
     /// The clock in the last request.
@@ -139,6 +146,9 @@ impl Call {
         self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
         self.end.clone().map_or(Ok(()), Err)?;
         self.take_requests(context)?;
+        if self.is_cut_short && self.may_linger {
+            return Poll::Pending;
+        }
         // A client with no window need send nothing more, so only the call's going on can show that it is there.
         if let (Some(consuming), None) = (&self.consuming, &self.window) {
             consuming.note_alive(&self.feed, false);
@@ -173,10 +183,12 @@ impl Call {
                     to_proto(event, &self.feed, as_of_us, self.headers, self.ties.is_some())
                 }
                 Poll::Ready(Err(_)) if self.feed.is_recalled() => {
-                    return Poll::Ready(Err(Status::unavailable(RECALLED)));
+                    return Poll::Ready(self.end_with(Status::unavailable(RECALLED)));
                 }
                 Poll::Ready(Err(error)) if events.is_empty() => {
-                    return Poll::Ready(Err(Consuming::advise(self.consuming.as_ref(), status(error))));
+                    return Poll::Ready(
+                        self.end_with(Consuming::advise(self.consuming.as_ref(), status(error))),
+                    );
                 }
                 // A feed that has ended says so again at the next poll.
                 _ => break,
@@ -204,7 +216,18 @@ impl Call {
             missing,
             receiver: self.receiver.take().unwrap_or_default(),
             ties,
+            ended: String::new(),
         }))
+    }
+
+    /// The last reply, once the feed has ended.
+    fn end_with(&mut self, end: Status) -> Result<proto::SubscribeReply, Status> {
+        self.is_cut_short =
+            end.code() == Code::Unavailable && self.window.as_ref().is_some_and(|it| it.used > 0);
+        if self.is_cut_short && self.may_linger {
+            return Ok(proto::SubscribeReply { ended: end.message().into(), ..Default::default() });
+        }
+        Err(end)
     }
 
     /// The call's streams that are among these names.
@@ -238,6 +261,16 @@ impl Call {
                 window.charge(&event.delivery);
                 event
             }),
+        }
+    }
+}
+
+/// A receiver with no subscriber confirms all that it has, so it must not seem to have none while the client returns.
+impl Drop for Call {
+    fn drop(&mut self) {
+        if let (true, Ok(runtime)) = (self.is_cut_short, tokio::runtime::Handle::try_current()) {
+            let place = self.feed.hold_place();
+            runtime.spawn(tokio::time::sleep(TO_RETURN).map(|()| drop(place)));
         }
     }
 }
@@ -283,7 +316,7 @@ fn may_hide_a_fork(delivery: &Delivery) -> bool {
     })
 }
 
-fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
+pub fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
     use proto::start::Kind;
     match start.kind {
         Some(Kind::At(position)) => {

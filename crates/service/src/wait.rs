@@ -14,7 +14,7 @@ use rankcast_wire::{
 use tonic::{Status, Streaming};
 
 use crate::{
-    directory::Names,
+    directory::{Names, present_names},
     lanes::{ask, failure, own_stream},
 };
 
@@ -40,11 +40,18 @@ fn read(
     node: &Handle,
     mesh: &Mesh,
     names: &mut Names,
-    request: proto::WaitRequest,
+    mut request: proto::WaitRequest,
 ) -> Result<(StreamId, Wait), String> {
     let stream = own_stream(node, &request.stream).map_err(|status| status.message().to_owned())?;
     if mesh.format < Format::Five {
         return Err(NEEDS_FORMAT_5.into());
+    }
+    if !request.badges.is_empty() {
+        let who = present_names(mesh, &request.who, &request.badges)?;
+        if request.sent_to == request.who {
+            request.sent_to.clone_from(&who);
+        }
+        request.who = who;
     }
     let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
     let (all, others): (Vec<_>, Vec<_>) =
@@ -98,10 +105,15 @@ fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitRe
         Ok(Waited { lacking, left_out, replies }) => proto::WaitReply {
             id,
             confirmed: lacking.is_empty(),
+            badges: lacking
+                .iter()
+                .map(|&it| mesh.badge_once_of(it).map_or(0, |it| u64::from_le_bytes(it.0)))
+                .collect(),
             lacking: lacking.into_iter().map(|node| mesh.node_name(node)).collect(),
             left_out: left_out.into_iter().map(|node| mesh.node_name(node)).collect(),
             replies: replies.into_iter().map(reply).collect(),
             failure: None,
+            topology_version: mesh.version,
         },
         Err(failure) => proto::WaitReply {
             id,

@@ -56,8 +56,8 @@ class Begin:
     stream: str
     position: Position
     may_repeat: bool = field(default=False, compare=False)
-    """Whether one of a consumer's receivers has not answered. That one may hold a further position, so
-    batches that were acknowledged may come again."""
+    """Whether a consumer may get batches that an earlier run had: because that was killed or left some
+    unacknowledged, or because a receiver that may hold a further position has not answered."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -56,14 +56,17 @@ class Publisher:
         self._owner.check()
         return self._publisher.last_request
 
-    def skip_sent(self, batches: Sequence[bytes]) -> Sequence[bytes]:
+    def skip_sent(
+        self, batches: Sequence[bytes], *, to: str | Iterable[str] | None = None
+    ) -> Sequence[bytes]:
         """The batches after those that this id has committed, which a restarted program has yet to send.
 
-        It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
+        It raises `Refused` unless `batches` start with exactly those. Call it before any `send`. Given `to`,
+        it also raises unless the last of those was sent to these names, or for "all" to everyone.
         """
         self._owner.check_threads()
         sent = self.last_request
-        wait(self._publisher.skip_sent, batches[:sent])
+        wait(self._publisher.skip_sent, batches[:sent], None if to is None else names(to))
         return batches[sent:]
 
     def send(

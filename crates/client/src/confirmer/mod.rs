@@ -1,19 +1,20 @@
 //! Waits for receivers to confirm batches, at whichever source is the writer.
 
 mod line;
+mod receivers;
 mod wait;
 
 use std::{
-    collections::HashSet,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use line::{Failure, Line};
 use rangemap::RangeMap;
+use receivers::Receivers;
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
@@ -46,6 +47,8 @@ struct Sources {
     lines: Vec<Line>,
     /// The one that last answered.
     writer: AtomicUsize,
+    /// The highest version of the topology that any has gone by.
+    newest: AtomicU64,
     /// Whom its publisher's batches were for. A later writer cannot tell once they have expired.
     sent_to: Mutex<RangeMap<u64, Vec<String>>>,
 }
@@ -54,7 +57,13 @@ impl Confirmer {
     /// For a stream's source and standbys. `""` stands for whichever stream they send.
     pub fn new(stream: impl Into<String>, sources: impl IntoIterator<Item = Endpoint>) -> Self {
         let lines = sources.into_iter().enumerate().map(Line::new).collect();
-        Self(Arc::new(Sources { stream: stream.into(), lines, writer: 0.into(), sent_to: Mutex::default() }))
+        Self(Arc::new(Sources {
+            stream: stream.into(),
+            lines,
+            writer: 0.into(),
+            newest: 0.into(),
+            sent_to: Mutex::default(),
+        }))
     }
 
     /// The receivers that a wait is for. Call it before you send, and a misspelt name costs no batch.
@@ -122,7 +131,7 @@ impl Confirmer {
         wait: &Wait,
         mut take: Option<&mut (dyn FnMut(Reply) + Send)>,
     ) -> Result<proto::WaitReply, Error> {
-        let Sources { stream, lines, writer, .. } = &*self.0;
+        let Sources { stream, lines, writer, newest, .. } = &*self.0;
         if lines.is_empty() {
             return Err(Error::Refused("list at least one node".into()));
         }
@@ -145,26 +154,40 @@ impl Confirmer {
             (Vec::from_iter((0..lines.len()).map(first_ask)), began + wait.timeout.min(YEARS));
         // Each source's latest failure since one last served.
         let mut failures = vec![None; lines.len()];
+        // The lacking receivers that each source was last asked about. None if it was given the wait's own names.
+        let mut asked: Vec<Option<Receivers>> = vec![None; lines.len()];
         while let now = Instant::now()
             && now < due + GRACE
         {
             request.timeout_ms = slice.min(due - now).as_micros().div_ceil(1000) as u32;
-            for (line, ask) in lines.iter().zip(&mut asks) {
-                ask.take_if(|ask| *ask <= now).inspect(|_| line.ask(request.clone(), answers.clone()));
+            for ((line, ask), asked) in lines.iter().zip(&mut asks).zip(&mut asked) {
+                if ask.take_if(|ask| *ask <= now).is_some() {
+                    line.ask(request.clone(), answers.clone());
+                    *asked = standing.as_ref().ok().map(Receivers::lacking_in);
+                }
             }
             let wake = asks.iter().flatten().copied().fold(due + GRACE, Instant::min);
             let Ok(Some((source, answer))) = timeout_at(wake, answered.recv()).await else { continue };
             let now = Instant::now();
+            newest.fetch_max(
+                answer.as_ref().map_or_else(|failure| failure.1, |it| it.topology_version),
+                Relaxed,
+            );
             match answer {
                 Ok(reply) => {
                     writer.store(source, Relaxed);
                     failures.fill(None);
-                    let mut reply = merge(standing.ok(), reply);
+                    let mut reply = match (standing, &asked[source]) {
+                        (Err(_), _) => reply,
+                        (Ok(earlier), Some(asked)) => asked.merge(&earlier, reply),
+                        // The first answer has fixed whom those names stand for.
+                        (Ok(earlier), None) => earlier,
+                    };
                     take.iter_mut().for_each(|take| reply.replies.drain(..).for_each(take));
                     if reply.lacking.len() == reply.left_out.len() || seq == 0 || now >= due {
                         return Ok(reply);
                     }
-                    request.who.clone_from(&reply.lacking);
+                    (request.who, request.badges) = (reply.lacking.clone(), reply.badges.clone());
                     if reply.lacking.len() <= MAX_SENT_NAMES {
                         request.sent_to.clone_from(&reply.lacking);
                     }
@@ -183,34 +206,22 @@ impl Confirmer {
                         standing = standing.or(Err(error.clone()));
                     }
                     failures[source] = Some(failure);
-                    if let Some(refusal) = refusal(&failures).filter(|_| !failures.contains(&None)) {
+                    if let Some(refusal) =
+                        refusal(&failures, newest.load(Relaxed)).filter(|_| !failures.contains(&None))
+                    {
                         return Err(refusal);
                     }
                 }
             }
         }
-        refusal(&failures).map_or(standing, Err)
+        refusal(&failures, newest.load(Relaxed)).map_or(standing, Err)
     }
 }
 
 /// A refusal that no newer topology puts in doubt. A source that is cut off does not know the names that have been added.
-fn refusal(failures: &[Option<Failure>]) -> Option<Error> {
-    let newest = failures.iter().flatten().map(|&(_, version)| version).max()?;
+fn refusal(failures: &[Option<Failure>], newest: u64) -> Option<Error> {
     let stands = |(error, version): &&Failure| {
         !matches!(error, Error::Unavailable(_)) && [0, newest].contains(version)
     };
     failures.iter().flatten().find(stands).map(|(error, _)| error.clone())
-}
-
-/// Two sources' answers may overlap, and come in either order. Only a receiver that still lacked is heard, so none is twice.
-fn merge(earlier: Option<proto::WaitReply>, mut reply: proto::WaitReply) -> proto::WaitReply {
-    if let Some(earlier) = earlier {
-        let lacked = HashSet::<_>::from_iter(earlier.lacking);
-        reply.lacking.retain(|receiver| lacked.contains(receiver));
-        reply.replies.retain(|reply| lacked.contains(&reply.receiver));
-        let left_out = HashSet::<_>::from_iter(earlier.left_out.into_iter().chain(reply.left_out));
-        reply.left_out = reply.lacking.iter().filter(|&it| left_out.contains(it)).cloned().collect();
-        reply.confirmed = reply.lacking.is_empty();
-    }
-    reply
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use super::{Pending, names_bytes};
+use super::{Pending, names_bytes, uplink::Uplink};
 use crate::{
     Client, Endpoint, Error,
     clock::{self, StreamClock},
@@ -40,6 +40,7 @@ pub(super) struct Call {
     /// The time between bundles that the source asks for, and when the next may leave.
     gap: Duration,
     due: Instant,
+    uplink: Uplink,
 }
 
 /// What a source says.
@@ -49,7 +50,7 @@ pub(super) enum Heard {
     Outcome(proto::Outcome),
     /// It owes an answer, and commits other batches meanwhile.
     Busy,
-    /// It has answered all that has reached it.
+    /// It has answered all that has reached it, and more may be on its way.
     Idle,
     Clock,
 }
@@ -82,6 +83,7 @@ impl Call {
             bundle_bytes: 0,
             gap: Duration::ZERO,
             due: Instant::now(),
+            uplink: Uplink::new(),
         })
     }
 
@@ -111,6 +113,7 @@ impl Call {
 
     pub(super) fn send(&mut self) {
         (self.bundle_bytes, self.due) = (0, Instant::now() + self.gap);
+        self.uplink.sent();
         // A broken call shows in its replies.
         let _ = self
             .requests
@@ -132,7 +135,7 @@ impl Call {
                 return Ok(Heard::Opened);
             } else if reply.busy {
                 return Ok(Heard::Busy);
-            } else if reply.idle {
+            } else if reply.idle && self.uplink.moves(reply.received_bytes) {
                 return Ok(Heard::Idle);
             }
             self.outcomes = reply.outcomes.into_iter();

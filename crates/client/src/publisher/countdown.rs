@@ -7,7 +7,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::endpoint::TO_NOTICE;
 
 /// The longest that one try goes without an answer, unless the source is busy. Pings catch a source that is lost, and
-/// one without keepers says so. This catches one that hangs, and a line that carries only small packets.
+/// one without keepers says so. This catches one that hangs.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// It looks at the clock this often. A gap of `STOP` means that this process stood still, and could have read no answer.
 const TICK: Duration = Duration::from_millis(100);

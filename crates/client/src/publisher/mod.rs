@@ -4,6 +4,7 @@ mod call;
 mod countdown;
 mod driver;
 mod lookout;
+mod uplink;
 
 use std::{
     hash::{BuildHasher, RandomState},

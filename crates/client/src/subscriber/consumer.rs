@@ -15,7 +15,8 @@ use tokio::{
 
 use super::{
     ledger::Ledger,
-    run::{RETRY, Run},
+    repeats::Answers,
+    run::{REPEAT, RETRY, Run},
 };
 use crate::{
     Endpoint, Error, Event, Kind, Position,
@@ -24,8 +25,6 @@ use crate::{
 
 /// Acknowledgements within this time go together, so that a quick reader makes few calls.
 const GATHER: Duration = Duration::from_millis(1);
-/// How often an idle receiver is told again, in case it has lost its disk.
-const REPEAT: Duration = Duration::from_secs(5);
 /// How long a flush waits for the other receivers, once one has answered.
 const TO_FOLLOW: Duration = Duration::from_secs(1);
 /// How long a flush waits for a disk: less than a service manager's patience with a stop.
@@ -174,6 +173,15 @@ impl Consumer {
         self.run.check_held()
     }
 
+    /// Notes that the subscriber is gone, and has the receivers told how far its application read.
+    pub(super) fn end(&self) {
+        self.streams.send_modify(|streams| {
+            self.run.end(
+                streams.iter().filter_map(|it| Some((it.position.stream.clone(), it.returned?))).collect(),
+            );
+        });
+    }
+
     /// Notes where a stream has begun.
     pub(super) fn begin(&self, position: Position) {
         self.streams.send_modify(|streams| {
@@ -208,15 +216,16 @@ impl Consumer {
         });
     }
 
-    /// Makes the first request of a subscription at a receiver into this consumer's. Returns whether a stream begins
-    /// though a receiver that may hold a further position has not answered.
+    /// Makes the first request of a subscription at a receiver into this consumer's. If a stream is to begin, it
+    /// returns what the receivers said.
     pub(super) async fn introduce(
         &self,
         receiver: usize,
         first: &mut proto::SubscribeRequest,
-    ) -> Result<bool, Error> {
+    ) -> Result<Answers, Error> {
         let begun: Vec<_> = self.streams.borrow().iter().map(|stream| stream.position.clone()).collect();
         let mut answers = Vec::new();
+        let given = first.starts.clone();
         for kind in first.starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
             let (start::Kind::At(Position { stream, .. })
             | start::Kind::Oldest(stream)
@@ -228,7 +237,8 @@ impl Consumer {
             }
             // The receiver that is called may have been away, or have lost its disk.
             if answers.is_empty() {
-                answers = self.run.claim_all().await;
+                let starts = if first.wait_for_missing { Vec::new() } else { given.clone() };
+                answers = self.run.claim_all(receiver, starts).await?;
             }
             // Its position would otherwise be passed over, should it answer after all.
             let called = answers[receiver].as_ref().map_err(Error::clone)?;
@@ -248,9 +258,13 @@ impl Consumer {
                 }
             }
         }
-        self.run.claim(receiver).await?;
+        if first.starts != given {
+            // The name's last holder may have reached that position meanwhile.
+            first.waited_ms = 0;
+        }
+        self.run.claim(receiver, Vec::new()).await?;
         first.holder = Some(self.run.holder());
-        Ok(answers.iter().any(Result::is_err))
+        Ok(Answers(answers))
     }
 }
 

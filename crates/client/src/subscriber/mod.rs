@@ -88,8 +88,9 @@ impl Subscriber {
     // Off by default, as there is nothing to act on. Turn it on to save your own position past them, or a restart after
     // they have expired begins with a gap. See journal/addresses.md.
     #[must_use]
-    pub fn passed(self, shows_passed: bool) -> Self {
-        Self { shows_passed, ..self }
+    pub fn passed(mut self, shows_passed: bool) -> Self {
+        self.shows_passed = shows_passed;
+        self
     }
 
     /// Reads as the consumer of this name, and ends any other program that does. Each stream resumes after the last
@@ -124,6 +125,11 @@ impl Subscriber {
         async move { consumer?.reply(&stream, seq, payload).await }
     }
 
+    /// Ends a consumer's reading, and [flushes](Self::flush). Its next run then knows that nothing more was read.
+    pub fn close(self) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.flush()
+    }
+
     /// See [`Consumer::flush`].
     pub fn flush(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let consumer = self.require_name().cloned();
@@ -146,8 +152,8 @@ impl Subscriber {
         })
     }
 
-    /// Whether a consumer has begun this stream though a listed receiver did not answer. That one may hold a further
-    /// position, so batches that were acknowledged may come again. Ask at [`Kind::Begin`].
+    /// Whether a consumer may get batches of this stream that an earlier run had: because that was killed or left some
+    /// unacknowledged, or because a listed receiver did not answer. Ask at [`Kind::Begin`].
     pub fn may_repeat(&self, stream: &str) -> bool {
         let mut cursors = self.readings.iter().flat_map(|reading| &reading.cursors);
         cursors.any(|cursor| cursor.may_repeat && cursor.start.stream() == stream)
@@ -208,6 +214,12 @@ impl Subscriber {
                 }
             }
         }
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.consumer.iter().for_each(Consumer::end);
     }
 }
 

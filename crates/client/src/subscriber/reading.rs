@@ -231,9 +231,10 @@ impl Reading {
         if let (Some(consumer), Kind::Begin(position), false) = (&self.consumer, &event.kind, cursor.begun) {
             cursor.start = Start::At(position.clone());
             consumer.begin(position.clone());
-            if matches!(&self.call, Call::Open(intake) if intake.may_repeat) {
+            if let Call::Open(intake) = &self.call
+                && let Some(cause) = intake.answers.cause_of_repeats(position)
+            {
                 cursor.may_repeat = true;
-                let cause = "a receiver that may hold a further position has not answered";
                 tracing::warn!(stream = event.stream, "{cause}, so this start may repeat batches");
             }
         }

@@ -5,7 +5,27 @@ use std::{collections::HashMap, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::proto;
+use crate::{Error, Position, proto};
+
+/// What the listed receivers kept of a consumer, just before a call in which a stream begins.
+#[derive(Default)]
+pub(super) struct Answers(pub Vec<Result<proto::Consumer, Error>>);
+
+impl Answers {
+    /// Why the batches from this beginning on may have been had before, if they may.
+    pub fn cause_of_repeats(&self, begin: &Position) -> Option<&'static str> {
+        let key = begin.stream.to_lowercase();
+        if self.0.iter().any(Result::is_err) {
+            return Some("a receiver that may hold a further position has not answered");
+        }
+        let was_sent = |kept: &proto::Consumer| kept.interrupted || kept.sent.get(&key) > Some(&begin.next);
+        self.0
+            .iter()
+            .flatten()
+            .any(was_sent)
+            .then_some("an earlier run may have had more than it acknowledged")
+    }
+}
 
 /// What each listed receiver said as it gave this run the name, which ended any earlier run's reading there.
 pub(super) struct Repeats(Vec<Option<Handover>>);

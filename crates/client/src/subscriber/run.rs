@@ -5,10 +5,12 @@
 //!
 //! 1. A run reads only at a receiver that has accepted it.
 //! 2. A run that finds a higher rank at a receiver which has never accepted it raises its own above that, unless it has
-//!    begun to read and the other run may be younger.
+//!    begun to read and the other run is younger. If the receiver cannot tell, the other gets time to call, and then
+//!    counts as younger if it has acknowledged more.
 //! 3. Any other refusal of its current rank ends it.
 
 use std::{
+    collections::HashMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, SystemTime},
 };
@@ -21,10 +23,14 @@ use tokio::{
 use tonic::{Code, Status};
 
 use super::ledger::Ledger;
-use crate::{Client, Endpoint, Error, Position, clock, proto};
+use crate::{Client, Endpoint, Error, Position, clock, endpoint::TO_NOTICE, proto};
 
 /// How soon a receiver that failed is tried again.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
+/// How often an idle receiver is told again, in case it has lost its disk.
+pub(super) const REPEAT: Duration = Duration::from_secs(5);
+/// A run that is alive has called a receiver by the time that has run so long.
+const TO_CALL: Duration = REPEAT.saturating_add(TO_NOTICE);
 /// A receiver that is lost is noticed long before. This limit is for a proxy that answers pings, and no call. It allows
 /// for seven round trips on the longest line.
 const TO_ACCEPT: Duration = Duration::from_secs(15);
@@ -45,6 +51,10 @@ struct State {
     /// Whether a receiver has opened a subscription for it.
     has_held: bool,
     replaced: Option<String>,
+    /// Once its subscriber is gone.
+    end: Option<proto::RunEnd>,
+    /// What it last told any receiver.
+    acknowledged: Vec<Position>,
     contacts: Vec<Contact>,
 }
 
@@ -59,14 +69,21 @@ enum Contact {
 
 impl Run {
     pub fn new(name: String, receivers: &[Endpoint]) -> Self {
-        let rank = wall_us().max(1);
+        let rank = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64).max(1);
         let contacts = vec![Contact::Untried; receivers.len()];
         Self {
             name,
             instance: crate::publisher::random().max(1),
             born: clock::now(),
             receivers: receivers.iter().map(|receiver| (receiver.clone(), OnceCell::new())).collect(),
-            state: Mutex::new(State { rank, has_held: false, replaced: None, contacts }),
+            state: Mutex::new(State {
+                rank,
+                has_held: false,
+                replaced: None,
+                end: None,
+                acknowledged: Vec::new(),
+                contacts,
+            }),
             ledger: Ledger::new(receivers.len()),
         }
     }
@@ -97,6 +114,11 @@ impl Run {
         self.state().has_held = true;
     }
 
+    /// Takes note that the application gets nothing more, and has `reached` these numbers.
+    pub fn end(&self, reached: HashMap<String, u64>) {
+        self.state().end = Some(proto::RunEnd { reached });
+    }
+
     /// Takes note of how a call ended that was made under this rank.
     pub fn failed(&self, rank: u64, status: Status) -> Error {
         let mut state = self.state();
@@ -117,21 +139,25 @@ impl Run {
 
     /// Sends a receiver an acknowledgement, which also takes the name there.
     pub async fn tell(&self, receiver: usize, positions: Vec<Position>, sync: bool) -> Result<(), Error> {
+        self.call(receiver, proto::AcknowledgeRequest { positions, sync, ..Default::default() }).await
+    }
+
+    async fn call(&self, receiver: usize, request: proto::AcknowledgeRequest) -> Result<(), Error> {
+        let positions = &request.positions;
+        if !positions.is_empty() {
+            self.state().acknowledged.clone_from(positions);
+        }
         let mut client = self.client(receiver).await?;
         loop {
             self.check_held()?;
             let holder = self.holder();
             let rank = holder.started_us;
-            let readings = self.ledger.readings(receiver, &positions);
-            let request = proto::AcknowledgeRequest {
-                holder: Some(holder),
-                positions: positions.clone(),
-                sync,
-                readings,
-            };
+            let (readings, end) = (self.ledger.readings(receiver, positions), self.state().end.clone());
+            let request =
+                proto::AcknowledgeRequest { holder: Some(holder), readings, end, ..request.clone() };
             let refusal = match client.0.acknowledge(request).await {
                 Ok(kept) => {
-                    self.ledger.told(receiver, &positions, kept.get_ref());
+                    self.ledger.told(receiver, positions, kept.get_ref());
                     self.state().contacts[receiver] = Contact::Accepted(kept.into_inner());
                     return Ok(());
                 }
@@ -140,7 +166,7 @@ impl Run {
             };
             if !self.is_accepted(receiver) {
                 let Some(kept) = client.consumer(&self.name).await? else { continue };
-                kept.holder.iter().for_each(|rival| self.outrank(rival));
+                self.outrank(&kept)?;
             }
             if rank == self.state().rank {
                 return Err(self.failed(rank, refusal));
@@ -149,24 +175,38 @@ impl Run {
     }
 
     /// Rule 2.
-    fn outrank(&self, rival: &proto::Holder) {
-        let mut state = self.state();
-        // A receiver that has restarted knows no age. Only a rank from the future then shows that a clock was wrong.
-        let may_be_younger =
-            rival.age_us.map_or(rival.started_us <= wall_us(), |age_us| age_us < self.age_us());
-        let gives_way = state.has_held && may_be_younger;
+    fn outrank(&self, kept: &proto::Consumer) -> Result<(), Error> {
+        let (Some(rival), mut state) = (&kept.holder, self.state()) else { return Ok(()) };
+        let is_further = |its: &Position| {
+            let is_behind = |own: &Position| {
+                own.next < its.next && own.stream.to_lowercase() == its.stream.to_lowercase()
+            };
+            state.acknowledged.iter().any(is_behind)
+        };
+        let gives_way = match rival.age_us {
+            _ if state.end.is_some() => true,
+            _ if !state.has_held => false,
+            Some(age_us) => age_us < self.age_us(),
+            None if kept.acknowledged.iter().any(is_further) || kept.connected => true,
+            None if Duration::from_micros(kept.receiver_age_us) < TO_CALL => {
+                return Err(Error::Unavailable("the name's last holder there may yet call".into()));
+            }
+            None => false,
+        };
         if state.replaced.is_none() && !gives_way {
             state.rank = state.rank.max(rival.started_us.saturating_add(1));
         }
+        Ok(())
     }
 
-    /// Rule 1: takes the name at a receiver that has yet to accept the run.
-    pub async fn claim(&self, receiver: usize) -> Result<(), Error> {
+    /// Rule 1: takes the name at a receiver that has yet to accept the run, unless it refuses any `starts`.
+    pub async fn claim(&self, receiver: usize, starts: Vec<proto::Start>) -> Result<(), Error> {
         if self.is_accepted(receiver) {
             return Ok(());
         }
         let late = |_| Err(self.receivers[receiver].0.unreachable("it gave no answer"));
-        let claimed = timeout(TO_ACCEPT, self.tell(receiver, Vec::new(), false)).await.unwrap_or_else(late);
+        let request = proto::AcknowledgeRequest { starts, ..Default::default() };
+        let claimed = timeout(TO_ACCEPT, self.call(receiver, request)).await.unwrap_or_else(late);
         match (&mut self.state().contacts[receiver], claimed) {
             (Contact::Accepted(_), _) | (_, Ok(())) => Ok(()),
             (contact, Err(error)) => {
@@ -176,14 +216,21 @@ impl Run {
         }
     }
 
-    /// Takes the name at every receiver that answers, however slowly, and returns what each keeps.
-    pub async fn claim_all(self: &Arc<Self>) -> Vec<Result<proto::Consumer, Error>> {
-        let mut claims = JoinSet::new();
+    /// Takes the name at every receiver that answers, however slowly, and returns what each keeps. It ends no other run
+    /// unless the `first` receiver takes the `starts`.
+    pub async fn claim_all(
+        self: &Arc<Self>,
+        first: usize,
+        starts: Vec<proto::Start>,
+    ) -> Result<Vec<Result<proto::Consumer, Error>>, Error> {
+        let (mut claims, began) = (JoinSet::new(), Instant::now());
+        self.claim(first, starts).await?;
         for receiver in self.receivers() {
             // A receiver that has just been found lost is not waited for a second time.
-            if !matches!(self.state().contacts[receiver], Contact::Failed(at, _) if at.elapsed() < RETRY) {
+            if !matches!(self.state().contacts[receiver], Contact::Failed(at, Error::Unavailable(_)) if began < at + RETRY)
+            {
                 let run = self.clone();
-                claims.spawn(async move { run.claim(receiver).await });
+                claims.spawn(async move { run.claim(receiver, Vec::new()).await });
             }
         }
         while claims.join_next().await.is_some() {}
@@ -192,7 +239,7 @@ impl Run {
             Contact::Failed(_, error) => Err(error.clone()),
             Contact::Untried => Err(Error::Unavailable("the subscriber's runtime stopped".into())),
         };
-        self.state().contacts.iter().map(answer).collect()
+        Ok(self.state().contacts.iter().map(answer).collect())
     }
 
     fn is_accepted(&self, receiver: usize) -> bool {
@@ -206,8 +253,4 @@ impl Run {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn wall_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }

@@ -59,7 +59,10 @@ mod tests {
             positions,
             taken: [].into(),
             holder: Default::default(),
-            holder_age: None,
+            holder_born: None,
+            is_unsettled: true,
+            sent: [].into(),
+            interrupted: false,
             connected: false,
         }];
         let bytes = encode(consumers.clone()).into_bytes();

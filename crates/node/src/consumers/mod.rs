@@ -4,12 +4,16 @@
 //! therefore never ahead of what was acknowledged: a crash or an old copy costs repeats.
 
 mod answers;
+mod birth;
+mod exposure;
 mod file;
 mod handed;
+mod names;
 mod saver;
 mod table;
 
 use std::{
+    collections::HashMap,
     sync::{Arc, atomic::Ordering::SeqCst},
     task::Context,
 };
@@ -26,6 +30,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::saver::{Store, load};
 pub use self::{
+    birth::Birth,
     file::decode as decode_file,
     handed::{Sent, SentEvent},
     table::{Consumer, Holder, Position, Rank, Refusal, key},
@@ -66,11 +71,12 @@ impl Consumers {
     }
 
     /// Claims the holder's name, moves its positions, and returns the consumer. Each position comes with what the
-    /// application has read at this receiver, and no save parts them.
+    /// application has read at this receiver, and no save parts them. A run that has ended says how far it `reached`.
     pub fn acknowledge(
         &self,
         holder: &Holder,
         moves: Vec<(Position, Vec<Reading>)>,
+        reached: Option<HashMap<String, Seq>>,
     ) -> Result<Consumer, Refusal> {
         let consumer = saver::change(&self.0, |table| {
             let mut consumer = table.acknowledge(holder, moves.iter().map(|(it, _)| it.clone()).collect())?;
@@ -80,6 +86,7 @@ impl Consumers {
                     table.take(&holder.name, &stream, readings).map(|it| (stream.to_lowercase(), it)),
                 );
             }
+            reached.into_iter().for_each(|reached| table.end(&consumer.name, reached));
             Ok(consumer)
         })?;
         consumer
@@ -94,13 +101,14 @@ impl Consumers {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
     }
 
-    /// How long the node has run, and the first number of each stream that it has sent to no holder of this name.
-    pub fn ever_sent(
-        &self,
-        name: &str,
-    ) -> (std::time::Duration, impl Iterator<Item = (String, Seq)> + use<>) {
-        let age = self.0.consumers.started.get().map(|&started| crate::now().since(started));
-        (age.unwrap_or_default(), self.0.consumers.read(|table| table.ever_sent(name)).into_iter())
+    /// How long the node has run.
+    pub fn age(&self) -> std::time::Duration {
+        self.0.consumers.started.get().map(|&started| crate::now().since(started)).unwrap_or_default()
+    }
+
+    /// Whether the consumer has had a position in this stream, which is gone though nobody deleted it.
+    pub fn has_lost(&self, name: &str, stream: &str) -> bool {
+        self.0.consumers.read(|table| table.has_lost(name, stream))
     }
 
     /// Keeps a reply that a lane holds, for the next start. It waits a little for the write, and not for the disk.
@@ -147,9 +155,9 @@ impl Consumers {
 
     /// Forgets a consumer that no program holds.
     pub fn delete(&self, name: &str) -> Result<(), Refusal> {
-        let consumer = self.get(name)?;
+        let taken = self.get(name).map(|consumer| consumer.taken).unwrap_or_default();
         saver::change(&self.0, |table| table.delete(name))?;
-        consumer.taken.keys().for_each(|stream| self.tell_lane(&consumer.name, stream, None));
+        taken.keys().for_each(|stream| self.tell_lane(&name.to_lowercase(), stream, None));
         Ok(())
     }
 

@@ -13,7 +13,12 @@ use rankcast_topology::Role;
 use rankcast_wire::Time;
 use tokio::sync::watch;
 
-use super::{answers::Answers, file, table::Table};
+use super::{
+    answers::Answers,
+    file,
+    names::{self, Names},
+    table::Table,
+};
 use crate::{
     folder,
     shared::{Shared, lock},
@@ -34,6 +39,8 @@ pub(crate) struct Store {
     /// Rung when a save is wanted at once, and when the thread ends.
     bell: Condvar,
     saves: watch::Sender<Saves>,
+    /// As the disk has them.
+    names: Mutex<Names>,
     /// From the node's start on.
     pub(super) answers: OnceLock<Answers>,
     pub(super) started: OnceLock<Time>,
@@ -97,15 +104,18 @@ pub(crate) fn load(shared: &Shared) {
     }
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
+    let names = names::load(&shared.folder);
     match read.and_then(|_| file::decode(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
         Ok(consumers) => lock(&shared.consumers.state).table = Table::restore(consumers),
-        Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+        Err(cause) if cause.kind() == ErrorKind::NotFound && names.is_empty() => {}
         Err(cause) => {
             _ = fs::rename(&path, path.with_extension("damaged"));
             let effect = "Each consumer that does not bring its position is told that it is new";
             shared.alarm("consumers_lost", format!("cannot read {}: {cause}. {effect}", path.display()));
         }
     }
+    lock(&shared.consumers.state).table.recall(names.clone());
+    *lock(&shared.consumers.names) = names;
 }
 
 /// Works on the table, and has it saved if that changed it.
@@ -127,11 +137,18 @@ fn run(shared: &Shared) {
     while state.table.version() > store.saves.borrow().version {
         let (version, mut consumers, is_last) =
             (state.table.version(), state.table.list(), shared.is_stopped());
+        let names = state.table.names();
         state.is_urgent = false;
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
         let synced = store.answers.get().map_or(Ok(()), Answers::sync);
         let saved = save(&shared.folder, file::encode(consumers).as_bytes());
+        if let mut kept = lock(&store.names)
+            && saved.is_ok()
+            && *kept != names
+        {
+            *kept = names::save(&shared.folder, names);
+        }
         report(shared, saved.and(synced).map(|()| version));
         state = lock(&store.state);
         if is_last {

@@ -1,10 +1,10 @@
 //! The rules for names, holders and positions.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
     sync::Weak,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rankcast_topology::DeploymentId;
@@ -15,7 +15,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::handed::Handed;
+use super::{Birth, exposure::Exposure, handed::Handed, names::Names};
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -96,9 +96,18 @@ pub struct Consumer {
     /// The rank of its last holder.
     #[serde(default)]
     pub holder: Rank,
-    /// How long ago that run began, if it has said so since the node started.
+    /// When that run began, if it has said so since the machine booted.
+    #[serde(default)]
+    pub holder_born: Option<Birth>,
+    /// Whether a run may have had batches that it has not acknowledged.
+    #[serde(default)]
+    pub is_unsettled: bool,
+    /// Whether it was so when the node started, and no run has ended since.
     #[serde(skip)]
-    pub holder_age: Option<Duration>,
+    pub interrupted: bool,
+    /// The first number that no run can have had since the node started, by stream.
+    #[serde(skip)]
+    pub sent: BTreeMap<String, Seq>,
     /// Whether a program holds it.
     #[serde(skip)]
     pub connected: bool,
@@ -161,6 +170,8 @@ pub(super) struct Table {
     positions: usize,
     /// Counts the changes to what is saved.
     version: u64,
+    /// The positions that it has had, and that were not in its file.
+    lost: Names,
 }
 
 #[derive(Default)]
@@ -169,14 +180,13 @@ struct Entry {
     positions: BTreeMap<String, Position>,
     handed: BTreeMap<String, Handed>,
     taken: BTreeMap<String, Taken>,
-    /// The last holder, and its age as of when it last gave that.
+    /// The last holder.
     holder: Rank,
-    age: Option<(Duration, Instant)>,
+    born: Option<Birth>,
     presence: Weak<()>,
     /// The streams that it has acknowledged in.
     moved: BTreeSet<String>,
-    /// The first number that no holder has been sent since the node started, by stream.
-    ever_sent: BTreeMap<String, Seq>,
+    exposure: Exposure,
     calls: BTreeMap<u64, Call>,
 }
 
@@ -188,12 +198,37 @@ struct Call {
 
 impl Table {
     pub fn restore(consumers: Vec<Consumer>) -> Self {
-        let entry = |Consumer { name, owner, positions, taken, holder, .. }| {
-            let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
-            (name, Entry { owner, positions, taken, holder, ..Entry::default() })
-        };
+        let entry =
+            |Consumer { name, owner, positions, taken, holder, holder_born, is_unsettled, .. }| {
+                let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
+                let (born, exposure) =
+                    (holder_born.filter(Birth::is_of_this_boot), Exposure::restore(is_unsettled));
+                (name, Entry { owner, positions, taken, holder, born, exposure, ..Entry::default() })
+            };
         let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
-        Self { positions: entries.values().map(|entry| entry.positions.len()).sum(), entries, version: 0 }
+        Self {
+            positions: entries.values().map(|entry| entry.positions.len()).sum(),
+            entries,
+            ..Self::default()
+        }
+    }
+
+    /// Takes the positions that it had before the node started.
+    pub fn recall(&mut self, had: Names) {
+        self.lost = had.difference(&self.names()).take(MAX_POSITIONS).cloned().collect();
+    }
+
+    /// The positions that it has, or has lost.
+    pub fn names(&self) -> Names {
+        let kept = self
+            .entries
+            .iter()
+            .flat_map(|(name, it)| it.positions.keys().map(|stream| (name.clone(), stream.clone())));
+        kept.chain(self.lost.iter().cloned()).collect()
+    }
+
+    pub fn has_lost(&self, name: &str, stream: &str) -> bool {
+        self.lost.contains(&(name.to_lowercase(), stream.to_lowercase()))
     }
 
     pub fn version(&self) -> u64 {
@@ -210,12 +245,14 @@ impl Table {
     }
 
     pub fn delete(&mut self, name: &str) -> Result<(), Refusal> {
-        let consumer = self.get(name)?;
-        if consumer.connected {
-            return Err(Refusal::Connected(consumer.name));
+        let name = key(name)?;
+        match self.get(&name) {
+            Ok(consumer) if consumer.connected => return Err(Refusal::Connected(name)),
+            Err(unknown) if self.lost.iter().all(|(lost, _)| *lost != name) => return Err(unknown),
+            _ => {}
         }
-        self.entries.remove(&consumer.name);
-        self.positions -= consumer.positions.len();
+        self.lost.retain(|(lost, _)| *lost != name);
+        self.positions -= self.entries.remove(&name).map_or(0, |entry| entry.positions.len());
         self.version += 1;
         Ok(())
     }
@@ -246,6 +283,7 @@ impl Table {
     ) -> Result<Consumer, Refusal> {
         self.claim(holder, |table, name| {
             table.store(name, brought)?;
+            table.version += u64::from(table.entry(name).exposure.open());
             table.entry(name).calls.insert(call, Call { sent: BTreeMap::new(), _end: end });
             Ok(())
         })
@@ -263,13 +301,7 @@ impl Table {
 
     pub fn sent(&mut self, name: &str, call: u64, stream: &str, next: Option<Seq>) {
         let Some(entry) = self.entries.get_mut(&name.to_lowercase()) else { return };
-        if let Some(next) = next {
-            entry
-                .ever_sent
-                .entry(stream.to_lowercase())
-                .and_modify(|sent| *sent = next.max(*sent))
-                .or_insert(next);
-        }
+        next.into_iter().for_each(|next| entry.exposure.sent(stream, next));
         let Some(call) = entry.calls.get_mut(&call) else { return };
         match next {
             Some(next) => call.sent.insert(stream.to_lowercase(), next),
@@ -277,8 +309,9 @@ impl Table {
         };
     }
 
-    pub fn ever_sent(&self, name: &str) -> BTreeMap<String, Seq> {
-        self.entries.get(name).map(|entry| entry.ever_sent.clone()).unwrap_or_default()
+    /// The holder will hand nothing more to its application, which has `reached` these numbers.
+    pub fn end(&mut self, name: &str, reached: HashMap<String, Seq>) {
+        self.version += u64::from(self.entries.get_mut(name).is_some_and(|it| it.exposure.end(reached)));
     }
 
     /// What the consumer has been handed of a stream, if this call still holds it.
@@ -393,10 +426,11 @@ impl Entry {
             self.calls.clear();
             self.moved.clear();
             self.handed.clear();
+            self.exposure.hand_over();
             (self.holder, self.presence) = (holder.rank, Weak::new());
         }
         self.holder = self.holder.max(holder.rank);
-        self.age = holder.age.map(|age| (age, Instant::now()));
+        self.born = holder.age.map(Birth::of_age);
         if holder.presence.strong_count() > 0 {
             self.presence = holder.presence.clone();
         }
@@ -419,7 +453,10 @@ impl Entry {
             positions,
             taken: self.taken.clone(),
             holder: self.holder,
-            holder_age: self.age.map(|(age, as_of)| age + as_of.elapsed()),
+            holder_born: self.born,
+            is_unsettled: self.exposure.is_unsettled(|stream| self.positions.get(stream).map(|it| it.next)),
+            interrupted: self.exposure.was_interrupted(),
+            sent: self.exposure.bounds(),
             connected: !self.calls.is_empty() || self.presence.strong_count() > 0,
         }
     }

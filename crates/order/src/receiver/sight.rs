@@ -26,12 +26,12 @@ impl Receiver {
         &self.subscriptions.opener.keys
     }
 
-    /// The log, as signed heads and batches show it.
+    /// The log, as signed heads and batches show it. Batches that no keeper has count as void.
     pub fn extent(&self) -> Extent {
         Extent {
             oldest: self.horizon.oldest(),
             next: self.horizon.next,
-            voids: self.horizon.voids().to_vec(),
+            voids: [self.horizon.voids(), self.horizon.lost()].concat(),
         }
     }
 

@@ -136,7 +136,7 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
             },
         };
         // Unless a file's end is on the receiver's disk, a crash could put that file back over a later one.
-        let mut must_flush = is_stopped || has_new_stream;
+        let mut must_flush = has_new_stream;
         match event {
             None => {}
             Some(Event { stream, kind: Kind::Batch(batch) }) => {
@@ -182,5 +182,6 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
             subscriber = subscribe(&streams.borrow());
         }
     }
+    _ = subscriber.close().await.inspect_err(|why| warn!("the next start may repeat files: {why}"));
     Ok(())
 }

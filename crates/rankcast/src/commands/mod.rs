@@ -46,6 +46,9 @@ pub enum Command {
     Publish(publish::Args),
     /// Write the batches of streams to standard output or to files, or give them to a command
     Subscribe(subscribe::Args),
+    /// Save a subscriber's position as the rest of its output is read
+    #[command(hide = true)]
+    WatchOutput(subscribe::watcher::Args),
     /// Send and receive files that are larger than a batch
     #[command(subcommand)]
     File(file::Args),
@@ -117,6 +120,7 @@ impl Command {
             Self::Doctor(args) => doctor::run(args)?,
             Self::Publish(args) => publish::run(args)?,
             Self::Subscribe(args) => subscribe::run(args)?,
+            Self::WatchOutput(args) => subscribe::watcher::run(args)?,
             Self::File(args) => file::run(args)?,
             Self::Gateway(args) => gateway::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,

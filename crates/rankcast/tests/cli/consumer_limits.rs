@@ -1,10 +1,10 @@
 //! Expected failures. `journal/what-no-consumer-can-know.md` says why each stays.
 
-use std::{fs, io::Read, process::Stdio};
+use std::{fs, io::Read};
 
 use crate::{
     consumers::{CONSUME, acted, await_position, running, spawn},
-    grid::{Running, eventually},
+    grid::eventually,
 };
 
 #[test]
@@ -18,7 +18,9 @@ fn a_consumer_from_now_skips_nothing_though_its_only_receiver_loses_its_disk() {
     drop(consumer);
     grid.publish("a");
     grid.kill("receiver-1");
-    _ = fs::remove_file(grid.path("receiver-1/consumers"));
+    for file in ["consumers", ".consumers.names"] {
+        _ = fs::remove_file(grid.path("receiver-1").join(file));
+    }
     grid.start("receiver-1");
     let _consumer = spawn(&grid, &from_now);
     eventually("it to begin", || {
@@ -52,30 +54,4 @@ fn a_batch_comes_again_if_a_pipes_reader_crashed_with_it() {
     subscriber.0.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     subscriber.wait();
     assert_eq!(grid.ok(ONE), "a", "known bug: a pipe's reader loses what it has read");
-}
-
-#[test]
-#[should_panic(expected = "known bug: it waits for its parent")]
-fn a_subscriber_with_a_position_ends_though_its_parent_reads_only_afterwards() {
-    let grid = running();
-    grid.publish("a");
-    let notices = fs::File::create(grid.path("notices")).unwrap();
-    let mut subscriber = Running(grid.command(ONE).stdout(Stdio::piped()).stderr(notices).spawn().unwrap());
-    let mut has_ended = || subscriber.0.try_wait().unwrap().is_some();
-    eventually("its end or its warning", || has_ended() || grid.read("notices").contains("ends only once"));
-    assert!(has_ended(), "known bug: it waits for its parent");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a shared output file is refused")]
-fn two_subscribers_with_positions_append_to_one_file() {
-    let grid = running();
-    grid.publish("a");
-    let append = |command| {
-        let out = fs::File::options().create(true).append(true).open(grid.path("out")).unwrap();
-        Running(grid.command(command).stdout(out).spawn().unwrap())
-    };
-    let _first = append("subscribe receiver-1 --from oldest --position other");
-    eventually("its line", || grid.read("out") == "a\n");
-    assert!(append(ONE).wait().success(), "known bug: a shared output file is refused");
 }

@@ -186,15 +186,49 @@ fn a_replaced_run_gives_way_at_a_restarted_fallback_that_it_never_reached() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a refused start ends the holder")]
-async fn a_start_with_a_misspelt_stream_leaves_the_holder_alone() {
+async fn a_start_that_is_refused_leaves_the_holder_alone() {
     let grid = running();
-    let mut holder =
-        Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("c");
+    let receivers = grid.endpoints(["receiver-1", "receiver-2"]);
+    let mut holder = Subscriber::new(receivers, [Start::Oldest("north".into())]).named("c");
     while !matches!(holder.next().await.unwrap().kind, rankcast_client::Kind::Begin(_)) {}
-    grid.fails(&format!("{CONSUME} --stream nroth"), "it takes north");
-    assert!(
-        !matches!(holder.flush().await, Err(Error::Refused(_))),
-        "known bug: a refused start ends the holder"
-    );
+    grid.fails(&format!("{AT_BOTH} --stream nroth"), "it takes north");
+    grid.fails(&format!("{AT_BOTH} --stream north --stream suoth"), "it takes north");
+    let first = proto::SubscribeRequest {
+        starts: vec![Start::Now("nroth".into()).into()],
+        holder: Some(proto::Holder { name: "c".into(), started_us: 1, ..Default::default() }),
+        ..Default::default()
+    };
+    let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    assert!(stub.consume(tokio_stream::once(first)).await.is_err());
+    assert!(!matches!(holder.flush().await, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
+async fn a_dead_run_with_a_higher_rank_in_the_past_ends_nobody_from_a_restarted_receiver() {
+    // Without an age, the receiver knows as little as after a boot.
+    for age_us in [Some(3_600_000_000), None] {
+        let mut grid = running();
+        grid.publish("a");
+        fs::rename(grid.path("receiver-2/api.sock"), grid.path("receiver-2/aside")).unwrap();
+        let mut consumer = spawn(&grid, AT_BOTH);
+        await_position(&grid, "receiver-1", 2);
+        let mut first = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+        let kept = first.get_consumer(proto::ConsumerName { name: "c".into() }).await.unwrap().into_inner();
+        let holder =
+            kept.holder.map(|it| proto::Holder { started_us: it.started_us + 1, instance: 7, age_us, ..it });
+        let request = proto::AcknowledgeRequest {
+            holder,
+            positions: kept.acknowledged,
+            sync: true,
+            ..Default::default()
+        };
+        RankcastClient::new(channel(&grid, "receiver-2/aside").await).acknowledge(request).await.unwrap();
+        grid.kill("receiver-2");
+        grid.start("receiver-2");
+        grid.publish("b");
+        eventually("its word or its end", || {
+            assert!(consumer.0.try_wait().unwrap().is_none(), "{}", grid.read("notices"));
+            grid.ok("consumers list receiver-2").contains("/north/3\n")
+        });
+    }
 }

@@ -1,6 +1,8 @@
 //! True receipts and replies outlast takeovers and restarts.
 
-use rankcast_client::{Confirmer, Wait};
+use std::time::Duration;
+
+use rankcast_client::{Confirmer, Unconfirmed, Wait};
 
 use crate::{
     grid::{Grid, PATIENCE, copy, eventually},
@@ -134,4 +136,40 @@ async fn scattered_batches_of_a_backlog_that_is_acknowledged_once_are_confirmed(
     let (confirmer, wait) = (confirmer(&grid), took().timeout(PATIENCE / 3));
     let waits = (1..4000).step_by(100).map(|seq| confirmer.wait(seq, &wait));
     futures_util::future::try_join_all(waits).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_follows_a_receiver_that_is_renamed_and_whose_name_becomes_anothers_group() {
+    let mut grid = Grid::running();
+    grid.kill("receiver-2");
+    grid.publish("a");
+    let [brief, patient] = [Duration::from_secs(8), PATIENCE].map(|timeout| {
+        let confirmer = confirmer(&grid);
+        tokio::spawn(async move { confirmer.wait(1, &Wait::all().timeout(timeout)).await })
+    });
+    let first_answer = Wait::all().timeout(Duration::from_secs(1));
+    while !matches!(confirmer(&grid).wait(1, &first_answer).await, Err(Unconfirmed::Lacking { .. })) {}
+    grid.write("topology.toml", grid.read("topology.toml").replace("\"receiver-2\"", "\"renamed\""));
+    grid.edit("topology.toml", "name = \"receiver-1\"", "name = \"receiver-1\"\ngroups = [\"receiver-2\"]");
+    grid.ok("topology apply --yes --wait 0s --via source-1");
+    assert!(matches!(brief.await.unwrap(), Err(Unconfirmed::Lacking { .. })) && !patient.is_finished());
+    std::fs::copy(grid.path("topology.signed"), grid.path("receiver-2/topology.signed")).unwrap();
+    grid.edit("receiver-2/node.toml", "\"receiver-2\"", "\"renamed\"");
+    grid.start("receiver-2");
+    assert_eq!(patient.await.unwrap(), Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_with_an_old_topology_refuses_no_wait_while_the_writer_is_away() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    grid.kill("standby-1");
+    grid.edit("topology.toml", "name = \"receiver-1\"", "name = \"receiver-1\"\ngroups = [\"new\"]");
+    grid.ok("topology apply --yes --wait 0s --via source-1");
+    let (confirmer, wait) = (confirmer(&grid), Wait::of(["new"]).timeout(PATIENCE));
+    assert_eq!(confirmer.wait(1, &wait).await, Ok(()));
+    grid.kill("source-1 keeper-1 keeper-2 keeper-3 relay-1 relay-2");
+    grid.start("standby-1");
+    let waited = confirmer.wait(1, &wait.timeout(Duration::from_secs(1))).await;
+    assert!(matches!(waited, Err(Unconfirmed::Failed(rankcast_client::Error::Unavailable(_)))), "{waited:?}");
 }

@@ -3,13 +3,17 @@
 use std::{fs, future::poll_fn};
 
 use prost::Message;
-use rankcast_client::{Start, proto};
+use rankcast_client::{
+    Start,
+    proto::{self, rankcast_client::RankcastClient},
+};
 use rankcast_ring::{Receiver, Sender};
 use tokio::time::timeout;
 use tonic::Code;
 
 use crate::{
     grid::{Grid, PATIENCE},
+    outcomes::channel,
     rings::call,
 };
 
@@ -103,4 +107,46 @@ async fn a_reply_says_which_request_its_ties_answer() {
     // This is how a request looks that has lain unread.
     send(&mut sender, proto::SubscribeRequest { clock_us: 5, ..Default::default() }).await;
     while reply::<proto::SubscribeReply>(&mut replies).await.unwrap().heard_us != Some(5) {}
+}
+
+#[tokio::test]
+async fn one_clients_idle_connections_leave_a_node_descriptors() {
+    let grid = receiver();
+    let node = grid.node("receiver-1").0.id();
+    let limit = rustix::process::Rlimit { current: Some(400), maximum: Some(400) };
+    rustix::process::prlimit(
+        rustix::process::Pid::from_raw(node as i32),
+        rustix::process::Resource::Nofile,
+        limit,
+    )
+    .unwrap();
+    for socket in ["api.sock", rankcast_client::transport::RING_SOCKET_FILE] {
+        let path = rankcast_client::transport::ShortPath::new(&grid.path("receiver-1").join(socket)).unwrap();
+        let mut idle =
+            Vec::from_iter((0..420).map(|_| std::os::unix::net::UnixStream::connect(&path).unwrap()));
+        let mut last = idle.pop().unwrap();
+        last.set_read_timeout(Some(PATIENCE)).unwrap();
+        std::io::copy(&mut last, &mut std::io::sink()).expect("the last is turned away");
+        assert!(fs::read_dir(format!("/proc/{node}/fd")).unwrap().count() < 390);
+    }
+    crate::grid::eventually("room again", || grid.run("consumers list receiver-1", b"").status.success());
+}
+
+#[tokio::test]
+async fn single_calls_past_a_clients_quota_of_number_or_bytes_are_refused() {
+    let mut grid = Grid::new();
+    grid.start("standby-1");
+    for (count, id_bytes, cause) in [(200, 1_000_000, "requests wait here"), (4200, 0, "calls open here")] {
+        let mut calls = tokio::task::JoinSet::new();
+        for _ in 0..count / 50 {
+            let stub = RankcastClient::new(channel(&grid, "standby-1/api.sock").await);
+            for mut stub in std::iter::repeat_n(stub, 50) {
+                let request = proto::AwaitWriterRequest { id: "x".repeat(id_bytes), ..Default::default() };
+                calls.spawn(async move { stub.await_writer(request).await.unwrap_err() });
+            }
+        }
+        while !timeout(PATIENCE, calls.join_next()).await.unwrap().unwrap().unwrap().message().contains(cause)
+        {
+        }
+    }
 }

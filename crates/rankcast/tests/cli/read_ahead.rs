@@ -171,13 +171,37 @@ async fn a_bare_position_that_the_log_passes_while_its_receiver_is_down_is_refus
         [2, 4].map(|next| Subscriber::new(grid.endpoints(["receiver-1"]), [at(next)]));
     next(&mut good).await;
     next(&mut beyond).await;
+    let mut named = Subscriber::new(grid.endpoints(["receiver-1"]), [at(4)]).named("new");
+    next(&mut named).await;
     // Ages are upper bounds, and on a busy machine loose ones.
     sleep(Duration::from_secs(5)).await;
     grid.publish("b c d");
     grid.start("receiver-1");
     grid.delivers("receiver-1", "a b c d");
     assert_eq!(begun(good).await.positions().next().unwrap().next, 3);
+    for mut beyond in [beyond, named] {
+        while let Ok(event) = timeout(PATIENCE, beyond.next()).await.unwrap() {
+            assert!(matches!(event.kind, Kind::State(_)), "{event:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known bug: a position beyond the head is taken")]
+async fn a_bare_position_is_refused_though_the_batch_before_it_was_only_waiting_for_its_commit() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    let after_a = begun(from_oldest(&grid, ["receiver-1"])).await.positions().next().unwrap().clone();
+    grid.kill("receiver-1");
+    let mut publisher = Publisher::builder("p", grid.endpoints(["source-1"])).open().await.unwrap();
+    let made = rankcast_client::clock::now();
+    let start = Start::At(rankcast_client::Position { next: 3, last: None, ..after_a });
+    let mut beyond = Subscriber::new(grid.endpoints(["receiver-1"]), [start]);
+    next(&mut beyond).await;
+    sleep(Duration::from_secs(1)).await;
+    publisher.send_made_to(None, "b".into(), None, made).await.unwrap().await.unwrap();
+    grid.start("receiver-1");
     while let Ok(event) = timeout(PATIENCE, beyond.next()).await.unwrap() {
-        assert!(matches!(event.kind, Kind::State(_)), "{event:?}");
+        assert!(matches!(event.kind, Kind::State(_)), "known bug: a position beyond the head is taken");
     }
 }

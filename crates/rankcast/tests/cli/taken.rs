@@ -252,3 +252,28 @@ async fn a_batch_that_an_earlier_run_may_have_acted_on_is_never_said_to_be_left_
         assert_eq!(confirmer(&grid).wait(seq, &took().timeout(BRIEFLY)).await, lacking(seq));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hung_subscriber_holds_receipts_back_though_its_unread_batches_are_recalled() {
+    let grid = Grid::running();
+    grid.publish("a b");
+    let mut hung = [breakers(&grid, ["receiver-1"]), breakers(&grid, ["receiver-2/api.sock"])];
+    for subscriber in &mut hung {
+        next_batch(subscriber).await;
+    }
+    crate::grid::eventually("the order", || {
+        grid.run("log expire north --before 3 --yes --all --wait 50s", b"").status.success()
+    });
+    grid.publish("c");
+    for seq in [2, 3] {
+        let receivers = vec!["receiver-1".into(), "receiver-2".into()];
+        assert_eq!(
+            confirmer(&grid).wait(seq, &Wait::all().timeout(BRIEFLY)).await,
+            Err(Unconfirmed::Lacking { seq, receivers })
+        );
+    }
+    for subscriber in &mut hung {
+        assert_eq!(next_batch(subscriber).await.seq, 3);
+    }
+    assert_eq!(confirmer(&grid).wait(3, &Wait::all().timeout(PATIENCE)).await, Ok(()));
+}

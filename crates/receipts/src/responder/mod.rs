@@ -176,8 +176,14 @@ impl Responder {
                 reminders.iter().copied().filter(|it| it.need.taken_by.as_ref() == Some(name)),
             );
             for (_, span) in choose(taken.spans().rev().map(|span| (span.seqs.clone(), span)), &its, turn) {
-                receipts
-                    .push((Some(if span.is_taken { name.clone() } else { left_out(name) }), span.receipt()));
+                let mut receipt = span.receipt();
+                // A later writer could not look up a last batch that has expired.
+                let expired = receipt
+                    .runs
+                    .iter_mut()
+                    .filter(|run| run.seqs.end <= sight.log.oldest && run.seqs.end < query.anchor);
+                expired.filter(|run| run.history != 0).for_each(|run| self.received.prolong(run));
+                receipts.push((Some(if span.is_taken { name.clone() } else { left_out(name) }), receipt));
             }
         }
         Contents { receipts, ..Contents::default() }

@@ -35,53 +35,70 @@ struct Chain {
     epoch: Epoch,
 }
 
-/// By their first numbers.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Received(BTreeMap<Seq, Chain>);
+pub(super) struct Received {
+    /// By their first numbers.
+    runs: BTreeMap<Seq, Chain>,
+    /// Below this number it has had two batches of one number.
+    forked_below: Seq,
+}
 
 impl Received {
     /// Returns its numbers, if it is new.
     pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) -> Option<Range<Seq>> {
         let seqs = seq..run.end;
-        let mut before = self.0.range(..=seq).next_back().map(|(&first, &before)| (first, before));
+        let mut before = self.runs.range(..=seq).next_back().map(|(&first, &before)| (first, before));
         if let Some((first, holder)) = before.take_if(|(_, before)| seq < before.end) {
             // Epochs only rise along one history, so a later one here has used the number again.
             if run.epoch <= holder.epoch {
                 return None;
             }
-            self.0.remove(&first);
+            self.runs.remove(&first);
+            self.forked_below = self.forked_below.max(holder.end);
         }
         // A generation comes whole, so a run that starts within it is of another history.
-        self.0.extract_if(seq..run.end, |_, _| true).for_each(drop);
-        if let Some(&after) = self.0.get(&run.end).filter(|after| after.follows == run.history) {
-            self.0.remove(&run.end);
+        let others = self.runs.extract_if(seq..run.end, |_, _| true);
+        self.forked_below = others.map(|(_, other)| other.end).fold(self.forked_below, Seq::max);
+        if let Some(&after) = self.runs.get(&run.end).filter(|after| after.follows == run.history) {
+            self.runs.remove(&run.end);
             run = Chain { follows: run.follows, ..after };
         }
         match before.filter(|(_, before)| (before.end, before.history) == (seq, run.follows)) {
-            Some((first, before)) => self.0.insert(first, Chain { follows: before.follows, ..run }),
-            None => self.0.insert(seq, run),
+            Some((first, before)) => self.runs.insert(first, Chain { follows: before.follows, ..run }),
+            None => self.runs.insert(seq, run),
         };
-        if self.0.len() > MAX_RUNS {
-            self.0.pop_first();
+        if self.runs.len() > MAX_RUNS {
+            self.runs.pop_first();
         }
         Some(seqs)
     }
 
     /// The runs that start below `end`, the last first.
     pub fn runs_below(&self, end: Seq) -> impl Iterator<Item = Run> {
-        self.0.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })
+        self.runs.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })
+    }
+
+    /// Carries a run of batches that it has handed out on to the last batch that it knows to follow them.
+    pub fn prolong(&self, run: &mut Run) {
+        let holder = self
+            .runs_below(run.seqs.start.saturating_add(1))
+            .next()
+            .filter(|_| self.forked_below <= run.seqs.start);
+        if let Some(Run { seqs, history }) = holder.filter(|holder| run.seqs.end < holder.seqs.end) {
+            (run.seqs.end, run.history) = (seqs.end, history);
+        }
     }
 
     /// The number after its last batch.
     pub fn end(&self) -> Seq {
-        self.0.last_key_value().map_or(0, |(_, run)| run.end)
+        self.runs.last_key_value().map_or(0, |(_, run)| run.end)
     }
 
     /// The first number from `seq` on that the log holds and the receiver has not had, or else one past the log's end.
     pub fn first_missing(&self, mut seq: Seq, log: &Extent) -> Seq {
         seq = seq.max(log.oldest);
         let skip = |seq: Seq| {
-            let run = self.0.range(..=seq).next_back().map(|(&first, run)| first..run.end);
+            let run = self.runs.range(..=seq).next_back().map(|(&first, run)| first..run.end);
             run.iter().chain(&log.voids).find(|seqs| seqs.contains(&seq)).map(|seqs| seqs.end)
         };
         while let Some(end) = skip(seq) {
@@ -111,6 +128,20 @@ mod tests {
         assert_eq!(take(received, 1, &[5, 1, 2, 4, 2]), [(4, 5), (1, 2)]);
         assert_eq!(received.first_missing(1, &Extent { oldest: 1, next: 9, voids: Vec::new() }), 3);
         assert_eq!(take(received, 1, &[3]), [(1, 5)]);
+    }
+
+    #[test]
+    fn a_run_is_not_prolonged_by_other_batches_of_its_numbers() {
+        let prolonged = |received: &Received| {
+            let mut run = Run { seqs: 1..3, history: 102 };
+            received.prolong(&mut run);
+            (run.seqs.end, run.history)
+        };
+        let received = &mut Received::default();
+        take(received, 1, &[1, 2, 3, 5]);
+        assert_eq!(prolonged(received), (4, 103));
+        take(received, 2, &[1, 2, 3, 4]);
+        assert_eq!(prolonged(received), (3, 102));
     }
 
     #[test]

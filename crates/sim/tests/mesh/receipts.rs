@@ -309,10 +309,6 @@ fn a_new_writer_checks_a_stopped_consumers_receipt_against_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a new writer cannot check a run whose last batch has expired")]
 fn a_new_writer_confirms_an_expired_batch_that_a_stopped_consumer_took() {
-    assert!(
-        is_taken_after_a_takeover(70_000),
-        "known bug: a new writer cannot check a run whose last batch has expired"
-    );
+    assert!(is_taken_after_a_takeover(70_000));
 }

@@ -6,9 +6,12 @@ mod folder;
 mod format;
 mod position_file;
 mod pump;
+mod run_lock;
+mod sharing;
 mod sink;
 mod socket;
 mod stdout;
+pub mod watcher;
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 

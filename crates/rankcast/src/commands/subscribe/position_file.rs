@@ -12,8 +12,10 @@ use rankcast_client::Position;
 use rankcast_node::folder;
 use rankcast_topology::text;
 
+use super::run_lock;
+
 pub struct PositionFile {
-    path: PathBuf,
+    pub path: PathBuf,
     /// By [`key`].
     pub positions: BTreeMap<String, Position>,
     unsaved: bool,
@@ -24,6 +26,15 @@ pub struct PositionFile {
 impl PositionFile {
     /// A file that does not exist yet holds no positions.
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_with(path, run_lock::take)
+    }
+
+    /// For a process that has inherited the lock.
+    pub fn inherit(path: &Path) -> Result<Self> {
+        Self::open_with(path, |_| Ok(()))
+    }
+
+    fn open_with(path: &Path, take: impl FnOnce(&File) -> io::Result<()>) -> Result<Self> {
         // A save replaces the file, and must not replace a link to it.
         let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
         let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
@@ -35,7 +46,7 @@ impl PositionFile {
             .truncate(false)
             .open(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
-        lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
+        take(&lock).with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
         let exists = path.try_exists().with_context(|| format!("cannot read {name}"))?;
         let text = if exists { text::read(path)?.text } else { String::new() };

@@ -15,16 +15,20 @@ use super::{
     Args,
     format::{self, Format},
     position_file::PositionFile,
+    run_lock,
     sink::{Record, Shared, Sink},
+    watcher,
 };
 
 /// A crash repeats at most this much of the output.
-const SAVE_INTERVAL: Duration = Duration::from_millis(200);
+pub const SAVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
 const LAST_BATCHES: u64 = 64;
 /// How long a reader has for the rest after a signal, which it may have had too.
-const TO_READ: Duration = Duration::from_secs(2);
-/// A reader that takes this long may be waiting for the exit.
+pub const TO_READ: Duration = Duration::from_secs(2);
+/// A reader that takes nothing for this long may be waiting for the exit.
+const TO_LEAVE: Duration = Duration::from_secs(1);
+/// When to say why the command has not ended.
 const TO_HINT: Duration = Duration::from_secs(5);
 
 pub struct Pump<'a> {
@@ -67,32 +71,61 @@ impl<'a> Pump<'a> {
         let end = end.and(join(&mut self.writing).await);
         self.advance()?;
         if self.subscriber.consumer().is_some() {
-            return end.and(self.subscriber.flush().await.context("the next start may repeat batches"));
+            return end.and(self.subscriber.close().await.context("the next start may repeat batches"));
         }
         join(&mut self.saving).await?;
-        self.linger().await?;
-        self.save()?;
-        join(&mut self.saving).await.and(end)
+        self.linger().await.and(end)
     }
 
-    /// Waits for a reader to take the rest. One that took it after the exit would act on it again at the next start.
+    /// Saves the last position, once any reader has taken the rest.
     async fn linger(&mut self) -> Result<()> {
-        let (mut hint, mut stopped) = (Some(Instant::now() + TO_HINT), None);
+        let (mut hint, mut stopped, mut state) = (Some(Instant::now() + TO_HINT), None, run_lock::ENDED);
+        let mut read = (self.ahead.len(), Instant::now());
         while self.file.is_some() && self.sink.is_awaiting_reader(SAVE_INTERVAL)? {
             if self.shared.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
                 tracing::warn!("the output has not all been read, so the next start repeats the rest");
+                state = run_lock::WRITING;
                 break;
             } else if hint.take_if(|hint| *hint <= Instant::now()).is_some() {
                 tracing::warn!("with --position, this command ends only once its output has all been read");
             }
             self.save()?;
             join(&mut self.saving).await?;
+            if self.ahead.len() < read.0 {
+                read = (self.ahead.len(), Instant::now());
+            } else if read.1.elapsed() >= TO_LEAVE
+                && !self.shared.is_stopped()
+                && self.leave_to_a_watcher().is_some()
+            {
+                return Ok(());
+            }
+        }
+        self.save()?;
+        join(&mut self.saving).await?;
+        if let Some(file) = self.file.as_ref().filter(|_| self.records > 0) {
+            run_lock::set(&file.lock, state);
+            if self.sink.has_lost_reader() && self.shared.acknowledged.load(SeqCst) > 0 {
+                let positions = Vec::from_iter(file.positions.values().map(Position::to_string)).join(", ");
+                tracing::warn!(
+                    "the reader has gone. It had read all before {positions}, which will not come again"
+                );
+            }
         }
         Ok(())
     }
 
+    fn leave_to_a_watcher(&self) -> Option<()> {
+        let (ends, read) = (self.sink.unread_ends()?, self.shared.acknowledged.load(SeqCst));
+        let ahead = self
+            .ahead
+            .iter()
+            .map_while(|(records, it)| Some((*ends.get((records - read - 1) as usize)?, it)));
+        watcher::spawn(self.file.as_ref()?, *ends.last()?, ahead).ok()
+    }
+
     async fn follow(&mut self) -> Result<()> {
         let (mut left, mut end) = (self.args.count.unwrap_or(u64::MAX), Ok(()));
+        let mut has_written = false;
         let mut saves = time::interval(SAVE_INTERVAL);
         saves.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
         // What was accepted before a refusal is still written.
@@ -119,7 +152,12 @@ impl<'a> Pump<'a> {
                 }
                 () = async {}, if is_idle && !self.group.0.is_empty() => {
                     let (sink, shared, (group, _)) = (self.sink.clone(), self.shared.clone(), std::mem::take(&mut self.group));
-                    self.writing.spawn_blocking(move || sink.write(&group, &shared));
+                    let lock = self.file.as_ref().filter(|_| !std::mem::replace(&mut has_written, true));
+                    let lock = lock.map(|file| file.lock.try_clone()).transpose()?;
+                    self.writing.spawn_blocking(move || {
+                        lock.iter().for_each(run_lock::begin_writing);
+                        sink.write(&group, &shared)
+                    });
                 }
             }
         }

@@ -48,6 +48,16 @@ pub trait Sink: Send + Sync {
     fn is_awaiting_reader(&self, _: Duration) -> Result<bool> {
         Ok(false)
     }
+
+    /// Whether the output had a reader, which has gone.
+    fn has_lost_reader(&self) -> bool {
+        false
+    }
+
+    /// If the reader may be waiting for this process to exit: where each unacknowledged record ends in the output.
+    fn unread_ends(&self) -> Option<Vec<u64>> {
+        None
+    }
 }
 
 /// What the pump shares with a write that is under way.

@@ -76,6 +76,17 @@ impl Stdout {
         Ok(Self { file, kind, socket, format, note, opened, group_bytes, written, whole, may_be_torn, ends })
     }
 
+    /// An output to which another process has `written` so many bytes.
+    pub fn after(written: u64) -> Result<Self> {
+        Self::new(Format::Raw, None).inspect(|output| output.written.store(written, SeqCst))
+    }
+
+    /// At least how many bytes its reader has taken.
+    pub fn taken(&self) -> io::Result<u64> {
+        // Read first, so that a write meanwhile only lowers the count.
+        Ok(self.written.load(SeqCst).saturating_sub(self.unread()?))
+    }
+
     /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
     fn write_runs(&self, bytes: &[u8], mut ends: &[usize], shared: &Shared) -> Result<()> {
         let (limit, mut start) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
@@ -147,7 +158,13 @@ impl Sink for Stdout {
         let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
         let encoded = records.iter().try_for_each(encode);
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
+        let turn = self
+            .note
+            .as_ref()
+            .map(|note| note.sharing.turn(&self.file, self.whole.load(SeqCst)))
+            .transpose()?;
         self.write_runs(&bytes, &ends, shared)?;
+        drop(turn);
         self.wait_until(|| {
             let unread = self.unread()?;
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
@@ -159,8 +176,8 @@ impl Sink for Stdout {
     }
 
     fn acknowledge_read(&self, shared: &Shared) -> Result<()> {
-        // Read first, so that a write meanwhile only lowers the count.
-        let taken = self.written.load(SeqCst).saturating_sub(self.unread()?);
+        self.note.iter().for_each(|note| note.sharing.look(&self.file));
+        let taken = self.taken()?;
         let ends = &mut *self.ends.lock().expect("never poisoned");
         let read = ends.drain(..ends.partition_point(|&end| end <= taken));
         shared.acknowledged.fetch_add(read.count() as u64, SeqCst);
@@ -171,6 +188,16 @@ impl Sink for Stdout {
         let (Some(note), whole) = (&self.note, self.whole.load(SeqCst)) else { return Ok(()) };
         self.file.sync_data().inspect_err(|_| self.may_be_torn.store(true, SeqCst))?;
         note.write(&self.file, self.format, whole)
+    }
+
+    fn has_lost_reader(&self) -> bool {
+        events(&self.file, PollFlags::empty()).is_ok_and(|events| !events.is_empty())
+    }
+
+    fn unread_ends(&self) -> Option<Vec<u64>> {
+        // A named pipe's reader is seldom the parent, and a service manager would end a watcher.
+        let is_nameless = std::fs::read_link("/proc/self/fd/1").is_ok_and(|path| path.is_relative());
+        is_nameless.then(|| self.ends.lock().expect("never poisoned").iter().copied().collect())
     }
 
     fn is_awaiting_reader(&self, patience: Duration) -> Result<bool> {

@@ -1,0 +1,77 @@
+//! `subscribe --position` with a pipe that is read late, and a file that is shared.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    process::Stdio,
+};
+
+use crate::grid::{Grid, Running, eventually};
+
+const SUBSCRIBE: &str = "subscribe receiver-1 --from oldest --position";
+
+#[test]
+fn a_parent_that_reads_only_after_the_exit_moves_the_position_by_what_it_reads() {
+    let grid = Grid::running();
+    grid.publish("a b c d e");
+    let exited = || {
+        let mut subscriber = grid.spawn(&format!("{SUBSCRIBE} at --count 2"));
+        assert!(subscriber.wait().success());
+        subscriber.0.stdout.take().unwrap()
+    };
+    for (limit, wanted) in [(99, "a\nb\n"), (0, ""), (2, "c\n"), (99, "d\ne\n")] {
+        assert_eq!(std::io::read_to_string(exited().take(limit)).unwrap(), wanted);
+    }
+}
+
+#[test]
+fn a_subscriber_whose_reader_has_gone_says_what_will_not_come_again() {
+    let grid = Grid::running();
+    grid.publish("a");
+    let notices = fs::File::create(grid.path("notices")).unwrap();
+    let mut command = grid.command(&format!("{SUBSCRIBE} at"));
+    let mut subscriber = Running(command.stdout(Stdio::piped()).stderr(notices).spawn().unwrap());
+    subscriber.0.stdout.take().unwrap().read_exact(&mut [0; 2]).unwrap();
+    eventually("its end", || {
+        grid.publish("more");
+        subscriber.0.try_wait().unwrap().is_some()
+    });
+    assert!(grid.read("notices").contains("/north/2, which will not come again"), "{}", grid.read("notices"));
+}
+
+fn output(grid: &Grid) -> fs::File {
+    fs::File::options().create(true).append(true).open(grid.path("out")).unwrap()
+}
+
+fn append(grid: &Grid, rest: &str) -> Running {
+    Running(grid.command(&format!("{SUBSCRIBE} {rest}")).stdout(output(grid)).spawn().unwrap())
+}
+
+#[test]
+fn two_subscribers_append_lines_to_one_file_and_neither_joins_the_others_half_line() {
+    let grid = Grid::running();
+    grid.publish("a");
+    let _first = append(&grid, "first");
+    eventually("its line", || grid.read("out") == "a\n");
+    let second = append(&grid, "second");
+    grid.publish("b");
+    eventually("their lines", || grid.read("out").len() == 8);
+    drop(second);
+    let whole = grid.read("out");
+    output(&grid).write_all(b"hal").unwrap();
+    grid.publish("c");
+    eventually("the next line", || grid.read("out").ends_with("c\n"));
+    assert_eq!(grid.read("out"), whole + "c\n");
+}
+
+#[test]
+fn a_file_is_not_shared_where_a_lines_end_does_not_show_that_a_batch_is_whole() {
+    let grid = Grid::running();
+    grid.publish("a");
+    let _first = append(&grid, "first");
+    eventually("its line", || grid.read("out") == "a\n");
+    assert_eq!(append(&grid, "second --format framed").wait().code(), Some(1));
+    grid.pipe("publish source-1 --timeout 50s", b"two\nlines\n");
+    eventually("its lines", || grid.read("out").ends_with("lines\n"));
+    assert_eq!(append(&grid, "second").wait().code(), Some(1));
+}

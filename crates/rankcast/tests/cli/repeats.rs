@@ -1,0 +1,91 @@
+//! No command runs twice without a warning, and none is skipped for a position that the receiver knows it has lost.
+
+use std::fs;
+
+use rankcast_client::Unconfirmed;
+
+use crate::{
+    consumers::{CONSUME, acted, running, spawn},
+    grid::{Grid, eventually},
+    taken::{breakers, confirmer, has, next_batch, settled, took},
+};
+
+fn warns(grid: &Grid, command: &str) -> bool {
+    let run = grid.run(&format!("{command} --count 1"), b"");
+    assert!(run.status.success(), "{}", run.err);
+    run.err.contains("so this start may repeat batches")
+}
+
+fn kill_after(grid: &Grid, command: &str, batch: &str) {
+    grid.write(&format!("after-{batch}"), "");
+    let subscriber = spawn(grid, command);
+    eventually("the command", || grid.path("held").exists());
+    drop(subscriber);
+    fs::remove_file(grid.path("held")).unwrap();
+}
+
+#[test]
+fn a_start_warns_of_repeats_after_a_kill_and_not_after_an_orderly_end() {
+    for command in [CONSUME, "subscribe receiver-1 --from oldest --position at --exec ./act"] {
+        let grid = running();
+        grid.publish("a b c");
+        assert!(!warns(&grid, command) && !warns(&grid, command));
+        kill_after(&grid, command, "c");
+        assert!(warns(&grid, command), "{command}");
+        grid.publish("d");
+        assert!(!warns(&grid, command), "{command}");
+        assert_eq!(acted(&grid), "a b c c d");
+    }
+}
+
+#[test]
+fn a_restart_of_the_receiver_neither_hides_a_consumers_kill_nor_passes_for_one() {
+    let mut grid = running();
+    grid.publish("a b c");
+    assert!(!warns(&grid, CONSUME));
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    assert!(!warns(&grid, CONSUME));
+    kill_after(&grid, CONSUME, "c");
+    eventually("the save", || !grid.read("receiver-1/consumers").contains("\"is_unsettled\":false"));
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    assert!(warns(&grid, CONSUME));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_an_earlier_run_was_sent_and_never_read_is_reported_as_left_out() {
+    let grid = settled();
+    grid.publish("a b");
+    confirmer(&grid).wait(2, &has()).await.unwrap();
+    grid.ok("subscribe receiver-1 --consumer breakers --exec true --count 1");
+    let mut consumer = breakers(&grid, ["receiver-1"]);
+    next_batch(&mut consumer).await.set_taken(false);
+    consumer.ack().unwrap();
+    let waited = confirmer(&grid).wait(2, &took()).await;
+    assert!(matches!(waited, Err(Unconfirmed::LeftOut { .. })), "{waited:?}");
+}
+
+#[test]
+fn a_consumer_from_now_skips_nothing_though_its_receivers_file_is_damaged() {
+    let mut grid = running();
+    grid.publish("a");
+    for name in ["c", "deleted"] {
+        grid.ok(&format!("subscribe receiver-1 --consumer {name} --exec true --count 1"));
+    }
+    grid.publish("b");
+    grid.kill("receiver-1");
+    grid.write("receiver-1/consumers", "damaged");
+    grid.start("receiver-1");
+    grid.run("consumers delete receiver-1 deleted", b"");
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    for (name, first) in [("c", 1), ("deleted", 3), ("new", 3)] {
+        let _consumer =
+            spawn(&grid, &format!("subscribe receiver-1 --consumer {name} --from now --exec true"));
+        let beginning =
+            || Some(grid.read("notices").split_once("begins at")?.1.split_once('\n')?.0.to_owned());
+        eventually("it to begin", || beginning().is_some());
+        assert!(beginning().unwrap().ends_with(&format!("/north/{first}")), "{name}: {:?}", beginning());
+    }
+}

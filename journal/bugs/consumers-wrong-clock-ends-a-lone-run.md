@@ -1,0 +1,11 @@
+# A dead run with a fast clock could still end a lone consumer
+
+**Found by** the model that wrote [the rules for names](../who-holds-a-name.md), from the code.
+
+**Cause.** A restarted receiver forgot its holder's age. A run that met that holder then went by its own wall clock, and gave way unless the rank lay in the future.
+
+**Fix.** The receiver saves the age, on the clock of its machine's boot. After a boot, the holder gets 8 s to call. The other run then gives way only if the holder has acknowledged more. No rule reads a wall clock.
+
+**Test.** `cli/holders.rs`: `a_dead_run_with_a_higher_rank…`.
+
+**Cost.** After a boot, a run with a lower rank cannot use that receiver for 8 s, if it never has before.
