@@ -11,7 +11,7 @@ use crate::{
     publisher::{Load, publish},
     regrouping::keepers,
     restoring::{offer, split, take_over},
-    world::{KEEPER, SOURCE, STANDBY, STREAM, World, ms},
+    world::{KEEPER, SOURCE, STANDBY, World, ms},
 };
 
 pub fn automatic(size: usize) -> (World, Load) {
