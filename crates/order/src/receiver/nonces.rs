@@ -116,11 +116,17 @@ impl Nonces {
 
     /// The latest of the nonces that a head answers. If it was late another is due at once, and comes with when that
     /// will have been answered.
-    pub fn answered(&mut self, head: &Head, nonces: &[Nonce], now: Time) -> Option<(Drawn, Option<Time>)> {
+    pub fn answered(
+        &mut self,
+        head: &Head,
+        nonces: &[Nonce],
+        is_read: bool,
+        now: Time,
+    ) -> Option<(Drawn, Option<Time>)> {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
         let took = now.since(drawn.at);
-        // If earlier nonces got no answer, the first that does may have waited for the log to go on.
-        let last = self.took.or((drawn.number > 0).then_some(Duration::ZERO));
+        // The first answer may have waited for the log to go on, which matters if the stream `is_read`.
+        let last = self.took.or((is_read || drawn.number > 0).then_some(Duration::ZERO));
         let usual = last.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
         if drawn.number + 1 == self.drawn {
             // To the start of a second, about a second later.

@@ -85,3 +85,35 @@ fn no_fresh_command_is_stale_after_all_the_logs_machines_have_booted() {
     let is_fresh = world.clients[x].batches.iter().all(|got| !got.stale);
     assert!(is_fresh, "known bug: fresh commands count as stale");
 }
+
+#[test]
+fn commands_are_fresh_soon_after_a_halt_in_which_their_receiver_started() {
+    assert_fresh_after_a_start_in_a_halt(ms(150));
+}
+
+/// The first nonce may as well have been slow on its way back, while the whole log stood still.
+#[test]
+#[should_panic(expected = "known bug: fresh commands count as stale")]
+fn the_first_commands_are_fresh_after_a_halt_in_which_their_receiver_started() {
+    assert_fresh_after_a_start_in_a_halt(ms(10));
+}
+
+fn assert_fresh_after_a_start_in_a_halt(from: Duration) {
+    for span in (300..1500).step_by(150).map(ms) {
+        let mut world = World::new(&chain(), 1);
+        world.log.valid_for_ms = Some(100);
+        world.run(secs(3));
+        LOG[1..].iter().for_each(|keeper| world.set_cut(&format!("s--{keeper}"), true));
+        world.start("x");
+        let x = world.subscribe("x", Start::At(1));
+        world.run(span);
+        LOG[1..].iter().for_each(|keeper| world.set_cut(&format!("s--{keeper}"), false));
+        world.run(from);
+        world.load(50, 100, secs(2));
+        world.assert_complete(x);
+        assert!(
+            world.clients[x].batches.iter().all(|got| !got.stale),
+            "known bug: fresh commands count as stale"
+        );
+    }
+}
