@@ -12,4 +12,16 @@ Found by a tester (a model) of the core, on real processes of 0.5.0.
 
 **Test.** `alarms_stay_on_show_for_as_long_as_a_receiver_is_cut_off`.
 
-**Open.** I looked only at the alarms that lanes raise directly. A tester (a model) of the fix found that `log_diverged`, `consumers_unsaved`, `cannot_listen` and `key_not_listed` are raised once too.
+## The rest
+
+I looked only at the alarms that lanes raise directly. A tester (a model) of the fix found that `log_diverged`, `consumers_unsaved`, `cannot_listen` and `key_not_listed` are raised once too.
+Going through every place that raises an alarm showed two more, both `disk`: a damaged file, and a disk that failed the node's only write.
+
+**Fix.** The runtime has one table of alarms, `node/src/alarms.rs`. None can be raised without a test of whether its cause lasts, and the table raises it again while that holds. That replaced two timers.
+A source whose log is lost says so at each beat. The mesh lane reads a damaged file again, and tries a failed disk again, every five minutes.
+
+**Not chosen.** Showing an alarm until its node clears it. A forgotten clearing would stand for good, and monitors of 0.5.0 would not know the word.
+
+**Cost.** One small write every five minutes on a disk that fails. `Handle::alarm` takes a static kind.
+
+**Tests.** `log_diverged_stays_on_show_for_as_long_as_the_log_is_lost` was an expected failure. `disk_alarms_stay_on_show_until_a_damaged_file_is_gone_and_a_full_disk_has_room` and `an_alarm_is_told_every_five_minutes_until_its_cause_ends` are new.

@@ -15,7 +15,8 @@ A monitor calls a charge `overloaded` if either end says that. It needs format 5
 **Measured.** The expected failure passes at its seven shares of a core. With a quicker way from the receivers to the monitor, seven of eight shares show `overloaded`, and none `withholding`.
 On real processes, `scripts/regions.py --size 2 1 --rate 100` on four cores fell 25 s behind. It showed 28 links as `overloaded`, and none as `withholding`.
 
-**Left.** A relay whose only neighbours are a source and receivers has no way to a monitor but through a receiver that carries its excuse. That was not built for overload, and such a relay's links showed as `withholding` at seven shares of eight.
-A report that is carried once is never replaced, so a `down` in it would stand for good. The case is an expected failure.
+**A relay with no way to a monitor.** One whose only neighbours are a source and receivers cannot get its report there, and its links showed as `withholding` at seven shares of eight.
+A receiver could carry the report, but would never replace it, so a `down` in it would stand for good. From format 6 an overloaded node tells its receivers, and each lists that link beside its own charge, so both end together.
+At first a link still showed as `withholding`, because that news waited for the receiver's share of reports. It now goes at once. The cost is two messages of 2 B for each receiver and spell.
 
 **Tests.** The last four of `sim/tests/mesh/starved.rs`, and `a_withholder_that_says_it_is_overloaded_is_still_reported_and_planned_around`.

@@ -80,9 +80,9 @@ impl Handle {
         self.shared.events.log(kind, text);
     }
 
-    /// Raises an alarm.
-    pub fn alarm(&self, kind: &str, detail: String) {
-        self.shared.alarm(kind, detail);
+    /// Raises an alarm whose cause lasts until the node restarts.
+    pub fn alarm(&self, kind: &'static str, detail: String) {
+        self.shared.alarm(kind, detail.clone(), detail, |_| true);
     }
 
     /// Listens on a TCP port for some `purpose`. If the machine lacks the address, that raises an alarm, and the port
@@ -91,7 +91,10 @@ impl Handle {
         let failed = || Error::listen(address, purpose.into());
         match TcpListener::bind(address).map_err(failed()) {
             Err(error) if error.is_missing_address() => {
-                self.alarm("cannot_listen", error.to_string());
+                let mut any_port = address;
+                any_port.set_port(0);
+                let lasts = move |_: &_| TcpListener::bind(any_port).is_err();
+                self.shared.alarm("cannot_listen", address, error.to_string(), lasts);
                 listen_ahead(address).map_err(failed())
             }
             bound => bound,

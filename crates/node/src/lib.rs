@@ -9,6 +9,7 @@
 //! # Ok::<(), rankcast_node::Error>(())
 //! ```
 
+mod alarms;
 mod api_config;
 mod certificate;
 mod clock;

@@ -19,7 +19,8 @@ use rankcast_topology::{LinkId, Mesh, NodeId};
 use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, StreamClock, Time};
 
 use crate::{
-    consumers,
+    alarms::{Alarm, Alarms},
+    clock, consumers,
     disk::DiskQueue,
     events::EventLog,
     mailbox::{Mail, Mailbox},
@@ -34,6 +35,8 @@ pub(crate) struct View {
     pub(crate) mesh: Mesh,
     pub(crate) links: Vec<(LinkId, bool, LinkHealth)>,
     pub(crate) at: Time,
+    /// Whether the topology lists the key that the node uses.
+    pub(crate) is_listed: bool,
 }
 
 /// The totals of one worker's lanes.
@@ -64,6 +67,7 @@ pub(crate) struct Shared {
     pub(crate) mailboxes: Vec<Arc<Mailbox>>,
     pub(crate) disk: DiskQueue,
     pub(crate) events: EventLog,
+    pub(crate) alarms: Mutex<Alarms<Self>>,
     pub(crate) consumers: consumers::Store,
     pub(crate) view: Mutex<View>,
     /// On a source: the clock of the stream that it last wrote.
@@ -96,9 +100,26 @@ impl Shared {
         }
     }
 
-    /// Raises one of the runtime's own alarms, here and at the monitors.
-    pub(crate) fn alarm(&self, kind: &str, detail: String) {
-        let alarm = Event::Alarm { kind: kind.into(), detail };
+    /// Raises one of the runtime's own alarms about a `subject`, and again for as long as its cause `lasts`.
+    pub(crate) fn alarm(
+        &self,
+        kind: &'static str,
+        subject: impl ToString,
+        detail: String,
+        lasts: impl Fn(&Self) -> bool + Send + 'static,
+    ) {
+        let alarm = Alarm { kind, subject: subject.to_string(), detail, lasts: Box::new(lasts) };
+        let new = lock(&self.alarms).raise(alarm, clock::now());
+        new.into_iter().for_each(|alarm| self.tell(alarm));
+    }
+
+    pub(crate) fn repeat_alarms(&self) {
+        let due = lock(&self.alarms).due(self, clock::now());
+        due.into_iter().for_each(|alarm| self.tell(alarm));
+    }
+
+    /// Logs an alarm, here and at the monitors.
+    fn tell(&self, alarm: Event) {
         self.events.event(alarm.clone());
         self.mailbox(Lane::Mesh).post(Mail::Input(Lane::Mesh, Input::Note(Note::Told(alarm))));
     }

@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use rankcast_topology::{Format, Mesh, NodeId, Role};
 pub use rankcast_wire::charter::DiskStatus;
 use rankcast_wire::{
-    LinkFault,
+    Counter, LinkFault,
     charter::{Charter, LogStatus},
 };
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,20 @@ pub struct NodeStatus {
     /// From a source or a keeper, under format 5: who keeps and writes its log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log: Option<Log>,
+}
+
+impl NodeStatus {
+    /// What it has lost, in words, if it shows a gap.
+    pub fn loss(&self) -> Option<String> {
+        let ago = self.missed_seconds_ago.filter(|_| self.gap)?;
+        Some(match (self.missed, self.counters.contains_key(Counter::Voided.name())) {
+            (0, _) => format!("may have lost batches to a restart of the log, {ago} s ago"),
+            (missed, true) => format!(
+                "missed {missed} batches for good, and may have lost more to a restart of the log, the last {ago} s ago"
+            ),
+            (missed, false) => format!("missed {missed} batches for good, the last {ago} s ago"),
+        })
+    }
 }
 
 /// What a source or a keeper knows of its stream's log.

@@ -37,6 +37,7 @@ counters! {
     FramesShed "frames_shed" "Frames dropped by this node, as a link or a thread could not keep up",
     KeptWaiting "kept_waiting" "Datagrams that waited over 100 ms for this node, after they had reached its machine",
     Overflowed "overflowed" "Batches of datagrams that the kernel dropped, as this node's socket buffer was full",
+    Voided "voided" "Restarts of a log that gave up numbers which a subscriber had yet to pass",
     BadChecksums "bad_checksums" "Datagrams that the kernel dropped, as they were damaged on the way",
     MessagesDropped "messages_dropped" "Messages dropped by this node, as a link was down or a queue full",
     NotesDropped "notes_dropped" "Work for another of this node's lanes, dropped as that lane could not keep up",

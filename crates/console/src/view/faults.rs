@@ -75,8 +75,8 @@ impl<'a> Faults<'a> {
 
 /// What is wrong with a node, beyond what the outages and the table of substations show.
 pub(super) fn trouble(node: Node, version: u64) -> Option<String> {
-    if let Some(ago) = node.missed_seconds_ago.filter(|_| node.gap) {
-        Some(format!("missed {} batches for good, the last {ago} s ago", node.missed))
+    if let Some(loss) = node.loss() {
+        Some(loss)
     } else if node.is_out || node.role == Role::Receiver {
         None
     } else if let Some(other) = node.version.filter(|&own| own != version) {

@@ -119,7 +119,9 @@ impl Consumers {
             let failure = format!(
                 "the receiver cannot save its consumers' replies: {cause}. A restart would lose them"
             );
-            self.0.alarm("consumers_unsaved", failure);
+            self.0.alarm("consumers_unsaved", "replies", failure, |shared| {
+                shared.consumers.answers.get().is_some_and(|answers| answers.is_failing.load(SeqCst))
+            });
         }
     }
 

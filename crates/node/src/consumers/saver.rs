@@ -111,7 +111,8 @@ pub(crate) fn load(shared: &Shared) {
         Err(cause) => {
             _ = fs::rename(&path, path.with_extension("damaged"));
             let effect = "Each consumer that does not bring its position is told that it is new";
-            shared.alarm("consumers_lost", format!("cannot read {}: {cause}. {effect}", path.display()));
+            let detail = format!("cannot read {}: {cause}. {effect}", path.display());
+            shared.alarm("consumers_lost", "", detail, |_| false);
         }
     }
     lock(&shared.consumers.state).table.recall(names.clone());
@@ -193,7 +194,9 @@ fn report(shared: &Shared, saved: io::Result<u64>) {
             if before.failure.is_none() {
                 shared.alarm(
                     "consumers_unsaved",
+                    "positions",
                     format!("{failure}. After a restart they may repeat batches"),
+                    |shared| shared.consumers.saves.borrow().failure.is_some(),
                 );
             }
             Saves { failure: Some(failure), ..before }

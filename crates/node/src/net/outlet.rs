@@ -1,6 +1,7 @@
 //! Where any thread puts a link's datagrams on the wire.
 
 use std::{
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -50,13 +51,17 @@ impl Outlet {
         lock(&self.errors).take()
     }
 
+    /// Where the neighbour is, unless it dials out and has yet to call.
+    pub(super) fn peer(&self) -> Option<SocketAddr> {
+        Some(self.route.far).filter(|&far| !is_stand_in(far)).or_else(|| self.gate.caller())
+    }
+
     /// Sends a batch, past any shaper.
     pub(crate) fn wire(&self, batch: &[u8], segment: usize) {
         if self.generation.has_ended() {
             return;
         }
-        let listed = Some(self.route.far).filter(|&far| !is_stand_in(far));
-        let Some(far) = listed.or_else(|| self.gate.caller()) else { return };
+        let Some(far) = self.peer() else { return };
         if let Err(error) = self.socket.send(far, self.dscp, batch, segment) {
             let mut errors = lock(&self.errors);
             *errors = Some((errors.map_or(1, |(count, _)| count + 1), error));

@@ -90,11 +90,9 @@ impl Socket {
         Ok(others)
     }
 
-    /// A second socket at this address, which takes what `far` sends into a buffer of its own.
-    pub(crate) fn branch(&self, far: SocketAddr) -> io::Result<Self> {
-        if is_stand_in(self.address) || is_stand_in(far) {
-            return Err(io::Error::other("it would tie a node that dials out to its present address"));
-        }
+    /// A second socket at this address, which takes what `far` sends into a buffer of its own. It sends from `peer`, which
+    /// differs if it dials out.
+    pub(crate) fn branch(&self, far: SocketAddr, peer: SocketAddr) -> io::Result<Self> {
         let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
         let inside = self.udp.local_addr()?;
         // While the first socket refuses to share, no other process can take the port.
@@ -102,15 +100,30 @@ impl Socket {
         let bound = rustix::net::bind(&udp, &inside);
         sockopt::set_socket_reuseaddr(&self.udp, false)?;
         bound?;
-        udp.connect(far)?;
+        udp.connect(peer)?;
         Self::new(udp, self.address, Some(far))
     }
 
     /// A second socket at this address, which only sends. The kernel charges an interface's queue to the sender's
     /// buffer, so links that shared one would all stall behind the slowest.
     pub(crate) fn sender(&self) -> io::Result<Self> {
+        if is_stand_in(self.address) {
+            return Err(io::Error::other("it would tie a node that dials out to its present address"));
+        }
         // It takes only what comes from its own address, which is nothing.
-        self.branch(self.udp.local_addr()?)?.spare()
+        let own = self.udp.local_addr()?;
+        self.branch(own, own)?.spare()
+    }
+
+    /// Whether this branch still gets what `peer` sends. A node that dials out may have moved, at either end.
+    pub(crate) fn hears(&self, peer: SocketAddr) -> bool {
+        let has_stayed = || -> io::Result<bool> {
+            let trial = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
+            trial.connect(peer)?;
+            Ok(trial.local_addr()?.ip() == self.udp.local_addr()?.ip())
+        };
+        self.udp.peer_addr().is_ok_and(|connected| connected == peer)
+            && (!is_stand_in(self.address) || has_stayed().unwrap_or(true))
     }
 
     /// Refuses a socket that the node can do without, so that half of the descriptors stay for other uses.
@@ -264,7 +277,8 @@ mod tests {
         let address = udp.local_addr().unwrap();
         let mut sockets = vec![Socket::new(udp, address, None).unwrap()];
         sockets.extend(sockets[0].steer(&steering).unwrap());
-        sockets.push(sockets[0].branch(suspect.local_addr().unwrap()).unwrap());
+        let far = suspect.local_addr().unwrap();
+        sockets.push(sockets[0].branch(far, far).unwrap());
         let _sender = sockets[0].sender().unwrap();
         let cases: [(_, &[u8], usize); _] = [
             (&neighbour, b"\0\0 a stream on worker 0", 0),
@@ -295,7 +309,7 @@ mod tests {
         let [a, b, c] = senders.each_ref().map(|sender| sender.local_addr().unwrap());
         let address = udp.local_addr().unwrap();
         let first = Socket::new(udp, address, None).unwrap();
-        let branches = [a, b].map(|far| first.branch(far).unwrap());
+        let branches = [a, b].map(|far| first.branch(far, far).unwrap());
         senders.iter().for_each(|sender| _ = sender.send_to(b"hello", address).unwrap());
         let from = |socket: &Socket| {
             socket.udp.set_nonblocking(false).unwrap();

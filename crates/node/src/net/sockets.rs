@@ -100,17 +100,27 @@ impl Sockets {
                 Vec::from_iter(lock(&self.open).links.iter().filter(|it| socket.serves(it.route)).cloned());
             for link in links {
                 link.gate.excuse_loss(overflowed * MAX_BATCH_DATAGRAMS as u64);
-                if socket.only.is_some() {
+                let Some(peer) = link.peer().filter(|_| damaged > 0) else { continue };
+                self.close_stale_branch(&link, peer, shared);
+                if socket.hears(peer) {
                     link.gate.count_damage(damaged);
-                } else if damaged > 0 && link.gate.has_lost() {
-                    self.branch(&link, shared);
+                } else if link.gate.has_lost() {
+                    self.branch(&link, peer, shared);
                 }
             }
         }
     }
 
+    fn close_stale_branch(&self, link: &Outlet, peer: SocketAddr, shared: &Shared) {
+        let is_stale =
+            |(_, it): &mut (_, Arc<Socket>)| it.only.is_some() && it.serves(link.route) && !it.hears(peer);
+        if lock(&self.open).sockets.extract_if(.., is_stale).count() > 0 {
+            self.announce(shared);
+        }
+    }
+
     /// The kernel does not say who sent a damaged datagram, but a socket that reads one link does. Worker 0 reads it.
-    fn branch(&self, link: &Outlet, shared: &Shared) {
+    fn branch(&self, link: &Outlet, peer: SocketAddr, shared: &Shared) {
         let (sockets, far) = (&mut lock(&self.open).sockets, link.route.far);
         let mut serving = sockets.iter().map(|(_, it)| it).filter(|it| it.serves(link.route));
         let (Some(first), has_one) = (serving.next(), serving.any(|it| it.only.is_some())) else { return };
@@ -118,9 +128,9 @@ impl Sockets {
             return;
         }
         // It fails while there is no route to the neighbour. The shared sockets then serve the link.
-        match first.branch(far) {
+        match first.branch(far, peer) {
             Ok(branch) => sockets.push((0, Arc::new(branch))),
-            Err(error) => return shared.events.log("link", format!("no own socket for {far}: {error}")),
+            Err(error) => return shared.events.log("link", format!("no own socket for {peer}: {error}")),
         }
         self.announce(shared);
     }

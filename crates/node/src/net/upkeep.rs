@@ -1,21 +1,18 @@
 //! What worker 0 does a few times a second, and how it reports trouble with links.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, LinkHealth, Time};
+use rankcast_wire::{Counter, LinkHealth};
 
 use super::{Net, advice};
 use crate::{Folder, certificate::Certificate, clock, shared::lock};
 
-/// A lasting fault is reported again this often.
-const REMIND: Duration = Duration::from_secs(300);
 /// Handshakes fail for a moment whenever a topology with a new key is spreading.
 const REFUSALS_BEFORE_ALARM: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Upkeep {
-    alarmed: BTreeMap<(&'static str, Option<LinkId>), Time>,
     refusals: BTreeMap<LinkId, u32>,
     /// What to do about a socket whose buffer is too small, which lasts until a restart.
     pub(super) small_buffer: Option<String>,
@@ -47,7 +44,9 @@ impl Net {
         if let Some(watchdog) = self.shared.watchdog.get() {
             watchdog.feed();
         }
+        self.shared.repeat_alarms();
         let mut view = lock(&self.shared.view);
+        view.is_listed = self.mesh.key(self.shared.node) == Some(self.key.public());
         (view.links, view.at) = (links.to_vec(), clock::now());
     }
 
@@ -80,14 +79,9 @@ impl Net {
         }
     }
 
-    /// Raises an alarm, unless it was raised lately.
-    pub(super) fn alarm(&mut self, kind: &'static str, link: Option<LinkId>, detail: String) {
-        let now = clock::now();
-        self.upkeep.alarmed.retain(|_, &mut at| now.since(at) < REMIND);
-        self.upkeep.alarmed.entry((kind, link)).or_insert_with(|| {
-            let place = link.map(|link| format!("link {}: ", self.mesh.link_name(link)));
-            self.shared.alarm(kind, place.unwrap_or_default() + &detail);
-            now
-        });
+    /// Raises an alarm for a fault that shows again and again while it lasts.
+    pub(super) fn alarm(&self, kind: &'static str, link: Option<LinkId>, detail: String) {
+        let place = link.map(|link| format!("link {}: ", self.mesh.link_name(link))).unwrap_or_default();
+        self.shared.alarm(kind, &place, format!("{place}{detail}"), |_| false);
     }
 }

@@ -22,6 +22,8 @@ pub(super) struct Owed {
 pub(super) struct Losses {
     expired: Seen,
     voided: Seen,
+    /// The last number of each void that a subscription was owed.
+    passed: Seen,
 }
 
 impl Losses {
@@ -47,6 +49,13 @@ impl Losses {
                 first,
                 last: seqs.end - 1,
             });
+        }
+    }
+
+    /// A subscription has had a notice that a restart of the log gave these up. They may have been batches.
+    pub fn passed_void(&mut self, seqs: &Range<Seq>, owed: Owed, out: &mut Outbox) {
+        if owed.resumed || owed.from < seqs.end {
+            out.count(Counter::Voided, self.passed.insert(seqs.end - 1..seqs.end));
         }
     }
 

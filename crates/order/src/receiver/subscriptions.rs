@@ -351,7 +351,8 @@ impl Subscriptions {
                         routes,
                         out,
                     );
-                } else {
+                } else if !seqs.is_empty() {
+                    self.losses.passed_void(&seqs, cursor.owed, out);
                     self.losses.voided(
                         horizon.voids().iter().filter(|void| void.contains(&seqs.start)),
                         routes,

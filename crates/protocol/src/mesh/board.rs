@@ -95,8 +95,10 @@ impl Board {
         // So may an excuse, without which sources would soon plan around this node.
         let said = last.map(|last| last.findings.clone()).unwrap_or_default();
         let (charges, charged) = (findings.charges(), said.charges());
+        let explains = findings.more.overloaded && !said.more.overloaded
+            || findings.more.overloaded_senders.len() > said.more.overloaded_senders.len();
         let urgent = renewed
-            || (findings.more.overloaded && !said.more.overloaded && charges.is_subset(&charged))
+            || (explains && charges.is_subset(&charged))
             || grave(&findings) != grave(&said)
             || findings.starved.iter().any(|stream| !said.starved.contains(stream))
             || charges.difference(&charged).any(|(_, stream)| findings.starved.contains(stream));
@@ -320,7 +322,9 @@ impl Board {
     /// What a charge that stands is called. Plans treat both kinds alike, so a liar gains no traffic by its choice.
     pub fn kind_of_charge(&self, mesh: &Mesh, (link, _): Direction) -> LinkFault {
         let mut ends = mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));
-        if ends.any(|held| held.findings.more.overloaded) {
+        if ends.any(|held| {
+            held.findings.more.overloaded || held.findings.more.overloaded_senders.contains(&link)
+        }) {
             LinkFault::Overloaded
         } else {
             LinkFault::Withholding

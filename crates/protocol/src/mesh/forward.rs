@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankcast_topology::{LinkId, Mesh, NodeId, Rejected, Role, Signed};
+use rankcast_topology::{Hash, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified};
 use rankcast_wire::{Budget, Identity, Time};
+use serde::{Deserialize, Serialize};
 
 use super::{
     calls::Newest,
@@ -25,6 +26,53 @@ const PIECE: usize = 32;
 /// What may go at once: the largest word.
 const DETOUR_BURST: u64 = (MAX_BYTES / PIECE) as u64;
 
+/// The way that a word's first relay chose for its copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    pub author: NodeId,
+    pub monitor: NodeId,
+    pub word: Hash,
+    pub links: Vec<LinkId>,
+}
+
+impl Signable for Detour {
+    const CONTEXT: &'static str = "rankcast detour 1";
+}
+
+impl Detour {
+    /// A signature, a hash, and ids of up to five bytes.
+    pub fn most_bytes(mesh: &Mesh) -> usize {
+        128 + 5 * mesh.nodes.len()
+    }
+
+    /// The word's own node or a neighbour of it, if that sent it by `link` and then `onward`.
+    pub fn author(
+        signed: Signed<Self>,
+        mesh: &Mesh,
+        (monitor, word): (NodeId, &Verified<Progress>),
+        (link, onward): (LinkId, &[LinkId]),
+    ) -> Option<NodeId> {
+        let entitled = |detour: &Self| {
+            let mut first = mesh.neighbours(word.node).iter().map(|far| far.node).chain([word.node]);
+            first.any(|node| node == detour.author)
+                && (detour.monitor, detour.word) == (monitor, word.signed().hash())
+                && detour.links.strip_suffix(onward).is_some_and(|crossed| crossed.last() == Some(&link))
+        };
+        let detour = signed.verify(|detour| mesh.key(detour.author).filter(|_| entitled(detour)));
+        Some(detour.ok()?.author)
+    }
+}
+
+/// A relay passes each word on once by each of these.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    Shortest,
+    /// Whichever detour comes first. Its signature is not checked.
+    Detour,
+    /// The detour that this relay signed.
+    SignedBy(NodeId),
+}
+
 struct Passed {
     newest: Newest,
     at: Time,
@@ -34,8 +82,8 @@ struct Passed {
 
 #[derive(Default)]
 pub struct Forwarder {
-    /// The newest progress of each node, on its way to each monitor, by the shortest way and by a detour.
-    passed: BTreeMap<(NodeId, NodeId, bool), Passed>,
+    /// The newest progress of each node, on its way to each monitor, by each way.
+    passed: BTreeMap<(NodeId, NodeId, Way), Passed>,
     /// What is left for detours on each capped link.
     room: BTreeMap<LinkId, Budget>,
 }
@@ -54,19 +102,18 @@ impl Forwarder {
     pub fn judge(
         &mut self,
         mesh: &Mesh,
-        (monitor, by_detour): (NodeId, bool),
-        signed: Signed<Progress>,
+        (monitor, way): (NodeId, Way),
+        progress: &Verified<Progress>,
         now: Time,
     ) -> Result<Verdict, Rejected> {
         mesh.nodes.get(&monitor).filter(|node| node.role == Role::Monitor).ok_or(Rejected::Malformed)?;
-        let progress = Progress::verify(signed, mesh)?;
         let budget = Budget::new(WORK_PER_SECOND, WORK_BURST);
         let fresh = Passed { newest: Newest::default(), at: now, turn: progress.number.1, budget };
-        let passed = self.passed.entry((progress.node, monitor, by_detour)).or_insert(fresh);
+        let passed = self.passed.entry((progress.node, monitor, way)).or_insert(fresh);
         if now.since(passed.at) >= MEMORY {
             passed.newest = Newest::default();
         }
-        if !passed.newest.take(&progress, monitor) {
+        if !passed.newest.take(progress, monitor) {
             return Ok(Verdict::Old);
         }
         passed.at = now;

@@ -2,15 +2,23 @@
 
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
-use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded};
+use rankcast_topology::{
+    Format, Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded,
+};
 use rankcast_wire::{
-    Action, Budget, Carriage, Counter, Event, Outbox, Phase, QUICK_BEAT, Time, Topic, decode, encode,
+    Action, Budget, Carriage, Counter, Event, Outbox, Phase, QUICK_BEAT, REMIND, Time, Topic, decode, encode,
 };
 use serde::de::DeserializeOwned;
 
 use super::{
-    MeshLane, docket::holder, forward::Verdict, message::Message, progress::Progress, report::Report,
-    routes::Routes, versions::Offer,
+    MeshLane,
+    docket::holder,
+    forward::{Detour, Verdict, Way},
+    message::Message,
+    progress::Progress,
+    report::Report,
+    routes::Routes,
+    versions::Offer,
 };
 use crate::Output;
 
@@ -25,8 +33,6 @@ const METERED_HELLOS: u64 = 6;
 /// Receivers speak on the mesh's beat. Their relays take turns within this time, or all words would reach the relays near a
 /// monitor at once, and flights would wait behind those checks.
 const SPREAD: Duration = Duration::from_millis(125);
-/// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
-pub(super) const REMIND: Duration = Duration::from_secs(300);
 
 /// Each has a budget of its own on each link. What an honest neighbour passes on for others then cannot
 /// crowd out proofs and topologies.
@@ -126,6 +132,9 @@ impl MeshLane {
                 self.review_soon(out.io.now);
             }
             Message::Excuse(signed) => self.carry_excuse(link, signed, &mut out.io)?,
+            Message::Overloaded(_) if self.me.mesh.format < Format::Six => {}
+            Message::Overloaded(true) => _ = self.overload.uplinks.insert(link),
+            Message::Overloaded(false) => _ = self.overload.uplinks.remove(&link),
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
                 self.docket.send(relay, topology, (link, Carriage::Reliable), &mut out.io);
@@ -242,13 +251,26 @@ impl MeshLane {
         rest: &[u8],
         out: &mut Outbox,
     ) -> Option<()> {
-        let detour = following::<Vec<LinkId>>(rest)?;
-        if detour.as_ref().is_some_and(|links| links.len() > self.me.mesh.nodes.len()) {
+        let mesh = &self.me.mesh;
+        let (detour, rest) =
+            if rest.is_empty() { None } else { Some(take_decoded::<Vec<LinkId>>(rest)?) }.unzip();
+        let signed = following::<Signed<Detour>>(rest.unwrap_or_default())?;
+        if detour.as_ref().is_some_and(|links| links.len() > mesh.nodes.len())
+            || signed.as_ref().is_some_and(|signed| signed.size() > Detour::most_bytes(mesh))
+        {
             return None;
         }
-        let way = (monitor, detour.is_some());
-        match (self.forwarder.judge(&self.me.mesh, way, progress.clone(), out.now).ok()?, detour) {
-            (Verdict::Pass { .. }, Some(links)) => self.pass_along(monitor, &links, progress, out),
+        let word = Progress::verify(progress.clone(), mesh).ok()?;
+        let way = if detour.is_some() { Way::Detour } else { Way::Shortest };
+        let mut verdict = self.forwarder.judge(mesh, (monitor, way), &word, out.now).ok()?;
+        // The copy that came first may have been a liar's, on a detour that leads nowhere.
+        if let (Verdict::Old, Some(onward), Some(signed)) = (&verdict, &detour, &signed)
+            && let Some(author) = Detour::author(signed.clone(), mesh, (monitor, &word), (link, onward))
+        {
+            verdict = self.forwarder.judge(mesh, (monitor, Way::SignedBy(author)), &word, out.now).ok()?;
+        }
+        match (verdict, detour) {
+            (Verdict::Pass { .. }, Some(links)) => self.pass_along(monitor, (&links, signed), progress, out),
             (Verdict::Pass { node, turn }, None) => {
                 let before = out.actions.len();
                 self.pass_on(monitor, turn, progress.clone(), out);
@@ -277,14 +299,19 @@ impl MeshLane {
     ) {
         let failures = self.calls.failures(monitor, node);
         if let Some(links) = self.routes().detour(monitor, turn, failures).map(<[_]>::to_vec) {
-            self.pass_along(monitor, &links, progress, out);
+            let signed = (self.me.mesh.format >= Format::Six).then(|| {
+                let detour =
+                    Detour { author: self.me.node, monitor, word: progress.hash(), links: links.clone() };
+                Verified::sign(detour, &self.me.key).signed().clone()
+            });
+            self.pass_along(monitor, (&links, signed), progress, out);
         }
     }
 
     fn pass_along(
         &mut self,
         monitor: NodeId,
-        links: &[LinkId],
+        (links, signed): (&[LinkId], Option<Signed<Detour>>),
         progress: Signed<Progress>,
         out: &mut Outbox,
     ) {
@@ -293,7 +320,8 @@ impl MeshLane {
             && (far.role == Role::Relay || far.node == monitor)
             && self.watch.is_up(*link)
         {
-            let copy = encode(&(Message::Progress { monitor, progress }, rest));
+            let copy = (Message::Progress { monitor, progress }, rest);
+            let copy = signed.map_or_else(|| encode(&copy), |signed| encode(&(&copy, signed)));
             if self.forwarder.take_room(&self.me, *link, copy.len(), out.now) {
                 out.send_by(Carriage::Soft, *link, Topic::Gossip, copy);
             }

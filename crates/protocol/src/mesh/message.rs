@@ -28,7 +28,8 @@ pub enum Message {
         plan: Signed<Plan>,
         topology: Option<Signed<Topology>>,
     },
-    /// On its way to one monitor. On a detour, the links that it has yet to cross follow it.
+    /// On its way to one monitor. On a detour, the links that it has yet to cross follow it, and from format 6 a signed
+    /// [`Detour`](super::forward::Detour).
     Progress {
         monitor: NodeId,
         progress: Signed<Progress>,
@@ -45,4 +46,6 @@ pub enum Message {
     },
     /// A version that is in force on one side of a fork, for the other side's nodes to check batches by.
     Rival(Signed<Topology>),
+    /// From format 6, to a receiver: whether the sender is short of processor time.
+    Overloaded(bool),
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Outbox, Time, decode, encode};
+use rankcast_wire::{Counter, Counters, Outbox, Time, decode, encode};
 
 use super::store;
 
@@ -14,8 +14,8 @@ pub const SECONDS_AGO: &str = "missed_seconds_ago";
 #[derive(Default)]
 pub struct Missed {
     total: u64,
-    /// The process's count as last seen. A new key starts this lane afresh, and not that count.
-    counted: Option<u64>,
+    /// The process's counts as last seen. A new key starts this lane afresh, and not those counts.
+    counted: Option<[u64; 2]>,
     /// At this time, the last of them was this long ago.
     last: Option<(Time, Duration)>,
 }
@@ -29,14 +29,17 @@ impl Missed {
         Some(())
     }
 
-    /// Takes the process's count of expired batches. Returns whether it is news.
-    pub fn count(&mut self, expired: u64, out: &mut Outbox) -> bool {
-        let more = self.counted.replace(expired).map_or(0, |before| expired.saturating_sub(before));
-        if more > 0 {
+    /// Takes the process's counts, and returns whether they are news. A void is a gap of unknown size, so it adds no batches.
+    pub fn count(&mut self, counters: &Counters, out: &mut Outbox) -> bool {
+        let counts = [Counter::Expired, Counter::Voided].map(|counter| counters[counter]);
+        let before = self.counted.replace(counts).unwrap_or(counts);
+        let more = counts[0].saturating_sub(before[0]);
+        let is_news = more > 0 || counts[1] > before[1];
+        if is_news {
             (self.total, self.last) = (self.total.saturating_add(more), Some((out.now, Duration::ZERO)));
             store::save(FILE.into(), encode(&(self.total, out.wall)), out);
         }
-        more > 0
+        is_news
     }
 
     /// What to tell monitors.

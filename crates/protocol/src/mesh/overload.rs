@@ -1,10 +1,11 @@
 //! Whether this node is short of processor time, going by how long datagrams wait for it.
 
-use std::{mem::replace, time::Duration};
+use std::{collections::BTreeSet, mem::replace, time::Duration};
 
-use rankcast_wire::{Counter, Counters, Time};
+use rankcast_topology::{Format, LinkId, Role};
+use rankcast_wire::{Counter, Counters, Identity, Outbox, Time, Topic};
 
-use super::charges::AFTERMATH;
+use super::{charges::AFTERMATH, message::Message};
 
 /// Signs must last so long. That is more than a hiccup, and less than a neighbour takes to charge this node.
 const ONSET: Duration = Duration::from_millis(400);
@@ -26,6 +27,10 @@ pub struct Overload {
     state: State,
     signs: u64,
     last_sign: Time,
+    /// The links whose receivers have been told that this node is overloaded.
+    told: BTreeSet<LinkId>,
+    /// On a receiver: the links whose senders say that they are.
+    pub uplinks: BTreeSet<LinkId>,
 }
 
 impl Overload {
@@ -43,6 +48,22 @@ impl Overload {
             State::Overloaded if now.since(self.last_sign) >= AFTERMATH => State::Coping,
             state => state,
         };
+    }
+
+    /// This node's own report may have no way to a monitor, so its receivers repeat it beside their charges.
+    pub fn tell_receivers(&mut self, me: &Identity, out: &mut Outbox) {
+        let stands = self.stands() && me.mesh.format >= Format::Six;
+        for far in me.mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Receiver) {
+            if if stands { self.told.insert(far.link) } else { self.told.remove(&far.link) } {
+                out.send(far.link, Topic::Gossip, &Message::Overloaded(stands));
+            }
+        }
+    }
+
+    /// What was said in one session does not hold in the next.
+    pub fn link_changed(&mut self, link: LinkId) {
+        self.told.remove(&link);
+        self.uplinks.remove(&link);
     }
 
     /// Whether it is overloaded, or was so lately that charges may still stand.

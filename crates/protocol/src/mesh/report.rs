@@ -25,7 +25,7 @@ impl Report {
         signed.verify(|report| {
             let Findings { links, starved, more } = &report.findings;
             let modest = links.len() <= 2 * mesh.neighbours(report.node).len() + 8
-                && more.never_up.len() <= links.len()
+                && more.never_up.len().max(more.overloaded_senders.len()) <= links.len()
                 && starved.len() <= 255
                 && links.iter().all(|(_, f)| f.withheld.len() <= 255);
             mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
@@ -64,6 +64,8 @@ pub struct MoreFindings {
     pub never_up: Vec<LinkId>,
     /// Whether the node is short of processor time, which makes sound links to it and from it seem to withhold.
     pub overloaded: bool,
+    /// From format 6: the links that a receiver charges, and whose senders have told it that they are short of it.
+    pub overloaded_senders: Vec<LinkId>,
 }
 
 impl Findings {

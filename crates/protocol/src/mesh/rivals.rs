@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::{Hash, LinkId, Mesh, Signed, Topology};
-use rankcast_wire::{Outbox, Time, Topic};
+use rankcast_wire::{Outbox, REMIND, Time, Topic};
 
-use super::{gossip::REMIND, message::Message};
+use super::message::Message;
 
 /// More sides than a split has. Only operators can make one.
 const MAX_RIVALS: usize = 8;

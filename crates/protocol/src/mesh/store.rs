@@ -1,13 +1,15 @@
 //! The mesh lane's few small files. Losing them costs no batch and no proof, which neighbours hold too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take};
 
 use bytes::Bytes;
 use rankcast_wire::{
-    Event, Outbox,
+    Event, Outbox, REMIND, Time,
     disk::{Done, Op, Outcome},
 };
 
+/// It is written and removed, to see whether a disk that failed still does.
+const TRIAL_FILE: &str = "trial-write";
 const MAX_FILE_BYTES: usize = 16 << 20;
 /// The token of every other operation but a read.
 const UNTRACKED: u64 = 0;
@@ -23,11 +25,17 @@ pub fn try_to(op: Op, out: &mut Outbox) {
     out.disk(TRIED, op);
 }
 
-/// Reads files back at a start.
+/// Reads files back at a start, and raises the alarm `disk` for as long as one is damaged or writes fail.
 #[derive(Default)]
 pub struct Loader {
     reading: BTreeMap<u64, String>,
     last_token: u64,
+    /// With what each held.
+    damaged: BTreeMap<String, Bytes>,
+    /// The damaged files that are being read again.
+    rereading: BTreeMap<u64, (String, Bytes)>,
+    has_failed: bool,
+    next_check: Time,
 }
 
 impl Loader {
@@ -35,22 +43,56 @@ impl Loader {
         out.disk(UNTRACKED, Op::List { prefix: prefix.into() });
     }
 
+    pub fn report_damage(&mut self, file: String, bytes: Bytes, out: &mut Outbox) {
+        let detail = format!("data/{file} is damaged and is ignored; delete it");
+        out.event(Event::Alarm { kind: "disk".into(), detail });
+        self.damaged.insert(file, bytes);
+    }
+
+    /// Looks whether the faults that it has reported last, if that is due.
+    pub fn check_again(&mut self, out: &mut Outbox) {
+        if out.now < self.next_check {
+            return;
+        }
+        self.next_check = out.now + REMIND;
+        for (file, bytes) in take(&mut self.damaged) {
+            let token = self.read(file.clone(), out);
+            self.rereading.insert(token, (file, bytes));
+        }
+        if take(&mut self.has_failed) {
+            save(TRIAL_FILE.into(), TRIAL_FILE.into(), out);
+            try_to(Op::Remove { file: TRIAL_FILE.into() }, out);
+        }
+    }
+
+    fn read(&mut self, file: String, out: &mut Outbox) -> u64 {
+        self.last_token += 1;
+        // A longer file may have replaced it since it was listed.
+        out.disk(self.last_token, Op::Read { file, offset: 0, len: MAX_FILE_BYTES });
+        self.last_token
+    }
+
     /// Returns a file that has been read.
     pub fn disk(&mut self, done: Done, out: &mut Outbox) -> Option<(String, Bytes)> {
+        if let Some((file, before)) = self.rereading.remove(&done.token) {
+            if matches!(done.result, Ok(Outcome::Read(bytes)) if bytes == before) {
+                self.report_damage(file, before, out);
+            }
+            return None;
+        }
         let file = self.reading.remove(&done.token);
         match done.result {
             Ok(Outcome::Listed(files)) => {
                 for (file, _) in files {
-                    self.last_token += 1;
-                    self.reading.insert(self.last_token, file.clone());
-                    // A longer file may have replaced it since it was listed.
-                    out.disk(self.last_token, Op::Read { file, offset: 0, len: MAX_FILE_BYTES });
+                    let token = self.read(file.clone(), out);
+                    self.reading.insert(token, file);
                 }
             }
             Ok(Outcome::Read(bytes)) => return Some((file?, bytes)),
             Ok(Outcome::Changed | Outcome::Room(_)) => {}
             Err(_) if done.token == TRIED => {}
             Err(cause) => {
+                self.has_failed = true;
                 let detail = format!("the data folder failed: {cause}; check the disk and its free space");
                 out.event(Event::Alarm { kind: "disk".into(), detail });
             }

@@ -105,10 +105,7 @@ fn troubled(status: &Status) -> Vec<String> {
     let trouble = |node: &NodeStatus| match node.heard_ms_ago {
         None => Some("never heard".into()),
         Some(ago) if node.unheard => Some(format!("not heard for {} s", ago / 1000)),
-        _ if node.gap => Some(format!(
-            "missed {} batches for good, the last {} s ago",
-            node.missed, node.missed_seconds_ago?
-        )),
+        _ if node.gap => node.loss(),
         _ if node.version != Some(status.version) => Some(format!("on topology version {}", node.version?)),
         _ => match (node.role, worst(node)) {
             (Role::Keeper, State::Behind) => Some("catching up".into()),

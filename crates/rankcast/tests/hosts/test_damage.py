@@ -8,7 +8,7 @@ import struct
 import threading
 
 import pytest
-from grid import eventually, known_bug, sh, within
+from grid import eventually, sh
 
 TUNSETIFF, BARE_PACKETS = 0x400454CA, 0x1001
 
@@ -54,7 +54,4 @@ def test_a_link_that_damages_datagrams_is_reported(grid, dials_out):
     def is_reported():
         return any(link["kind"] == "corrupting" for link in grid.status()["bad_links"])
 
-    if dials_out:
-        with known_bug("damage on a dial-out link is never reported"):
-            assert within(15, is_reported)
     eventually("the report", is_reported)

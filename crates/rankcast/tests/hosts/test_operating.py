@@ -99,6 +99,7 @@ def test_a_receiver_logs_a_void_for_batches_that_were_lost_with_the_keepers_disk
     assert grid.first("receiver-1", seconds=60, start=f"{deployment}/north/1") == "next"
     eventually("the report", lambda: "voided" in str(grid.events("monitor", "reported")))
     assert [void["first"] for void in grid.events("receiver-1", "voided")] == [1]
+    eventually("the gap", lambda: grid.shown("receiver-1")["gap"])
 
 
 def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):

@@ -11,7 +11,7 @@ use std::{
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
 use rankcast_topology::{LinkId, Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Event, Identity, LinkFault, Time, Topic, decode};
+use rankcast_wire::{Action, Event, Identity, LinkFault, Time, Topic, decode, disk};
 
 use crate::{
     rig::{Rig, two_paths},
@@ -252,7 +252,6 @@ fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: its copy shuts out the true one")]
 fn a_relay_on_the_shortest_way_hides_nobody_by_getting_to_the_detour_first() {
     // The detour from `a` reaches `c` in three hops, and `h` reaches it in two.
     let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("h", "c");
@@ -273,7 +272,7 @@ fn a_relay_on_the_shortest_way_hides_nobody_by_getting_to_the_detour_first() {
         })
     });
     rig.wait(120_000);
-    assert_eq!(unheard(&mut rig), [""; 0], "known bug: its copy shuts out the true one");
+    assert_eq!(unheard(&mut rig), [""; 0], "its copy shuts out the true one");
 }
 
 #[test]
@@ -338,7 +337,22 @@ fn log_diverged_stays_on_show_for_as_long_as_the_log_is_lost() {
     rig.wait(30_000);
     assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()));
     rig.wait(620_000);
-    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()));
+    assert!(alarms(&mut rig, "s").contains(&"log_diverged".into()), "it is raised only once");
+}
+
+#[test]
+fn disk_alarms_stay_on_show_until_a_damaged_file_is_gone_and_a_full_disk_has_room() {
+    let mut rig = Rig::new(&one_relay());
+    let on_disk = |rig: &mut Rig, op| rig.world.disk(rig.id("x")).apply(disk::Request { token: 0, op });
+    on_disk(&mut rig, disk::Op::Replace { file: "missed".into(), bytes: vec![0xff].into() });
+    rig.world.disk(rig.id("a")).capacity = Some(0);
+    ["a", "x"].into_iter().for_each(|name| restart(&mut rig, name));
+    rig.wait(700_000);
+    assert_eq!([alarms(&mut rig, "a"), alarms(&mut rig, "x")], [["disk"], ["disk"]]);
+    on_disk(&mut rig, disk::Op::Remove { file: "missed".into() });
+    rig.world.disk(rig.id("a")).capacity = None;
+    rig.wait(620_000);
+    assert_eq!([alarms(&mut rig, "a"), alarms(&mut rig, "x")], [[""; 0]; 2]);
 }
 
 #[test]

@@ -46,6 +46,27 @@ fn missed_batches_show_for_an_hour_whatever_restarts() {
 }
 
 #[test]
+fn a_receiver_shows_a_gap_once_its_subscriber_has_passed_what_a_restart_of_the_log_gave_up() {
+    let mut sample =
+        Sample::new().stream("s", &["a"]).receiver("x", &["a"]).attach("m", Role::Monitor, &["a"]);
+    let mut rig = Rig::new(&sample);
+    rig.world.kill(rig.id("x"));
+    rig.load(1200);
+    for name in ["s-k1", "s-k2", "s-k3", "a"] {
+        rig.world.kill(rig.id(name));
+        *rig.world.disk(rig.id(name)) = Default::default();
+        rig.world.start(rig.id(name));
+    }
+    sample.draft.streams[0].era = 1;
+    rig.change(&sample, "operator");
+    rig.wait(10_000);
+    rig.start("x");
+    rig.wait(10_000);
+    assert_eq!(rig.delivered[&rig.id("x")], []);
+    assert!(status_of_x(&mut rig).loss().is_some_and(|loss| loss.contains("a restart of the log")));
+}
+
+#[test]
 fn an_alarm_that_is_raised_while_cut_off_reaches_the_monitor_afterwards() {
     let mut rig = Rig::new(&two_paths());
     for blocked in [true, false] {

@@ -199,10 +199,9 @@ fn a_receiver_that_is_short_of_processor_time_does_not_get_its_uplink_called_wit
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound links are reported")]
 fn an_overloaded_relay_with_no_way_to_a_monitor_is_not_called_withholding() {
     let relays = Sample::new().stream("s", &["a", "b"]).link("b", "c").attach("m", Role::Monitor, &["c"]);
     let sample = (0..12).fold(relays, |sample, number| sample.receiver(&format!("x{number}"), &["a", "c"]));
-    let kinds = kinds_when_starved(&sample, "a", &[0.004, 0.006]);
-    assert!(!kinds.contains(&LinkFault::Withholding), "known bug: sound links are reported");
+    let kinds = kinds_when_starved(&sample, "a", &[0.002, 0.004, 0.006, 0.008]);
+    assert!(kinds.contains(&LinkFault::Overloaded) && !kinds.contains(&LinkFault::Withholding), "{kinds:?}");
 }
