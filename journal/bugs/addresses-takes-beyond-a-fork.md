@@ -6,6 +6,6 @@
 
 **Fix.** A sealed stream records each node that has left it, with the version. A source stops for a rival with such a record that its own version lacks, and for one that has deleted another source.
 
-**Tests.** The last two in `crates/topology/src/sealing/tests.rs`.
+**Tests.** `a_source_stops_for_a_rival_…`, in `crates/topology/src/sealing/tests.rs`.
 
 **Cost.** A few bytes of topology for each such node. The stream halts until the merge.

@@ -57,7 +57,7 @@ fn update(node: &mut Node, row: Row<'_>) -> Result<(), FileError> {
     row.update("address", address, |address| node.address = address)?;
     row.update("site", |cell| Ok(cell.to_owned()), |site| node.site = site)?;
     row.update("groups", |cell| Ok(names(cell)), |groups| node.groups = groups.unwrap_or_default())?;
-    row.update("store_mb", |cell| cell.parse().or(Err("is not a whole number")), |mb| node.store_mb = mb)?;
+    row.update("store_mb", crate::table::whole_number, |mb| node.store_mb = mb)?;
     // Sources and keepers need this column, so a receiver's empty cell says nothing.
     if let Some(cell) = row.filled("stream").filter(|_| node.role == Role::Receiver) {
         node.takes = (fold(cell) != "all").then(|| names(cell));

@@ -161,6 +161,12 @@ pub(crate) fn number(cell: &str) -> Result<f64, &'static str> {
     }
 }
 
+/// A [`number`] such as `1200`, or `1200.0` as exports write it.
+pub(crate) fn whole_number(cell: &str) -> Result<u32, &'static str> {
+    let value = number(cell)?;
+    Some(value as u32).filter(|&whole| f64::from(whole) == value).ok_or("is not a whole number")
+}
+
 /// The names in a cell.
 pub(crate) fn names(cell: &str) -> Vec<String> {
     cell.split([',', ';', '\n']).map(str::trim).filter(|name| !name.is_empty()).map(String::from).collect()

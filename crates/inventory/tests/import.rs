@@ -149,3 +149,13 @@ fn a_node_with_an_empty_cell_stays_in_its_stream_when_another_is_added() {
     let after = import_over(&before, &(nodes + &south), &format!("{LINKS}u,r,1000,1")).unwrap();
     assert_eq!((after.streams.len(), &after.streams[0]), (2, &before.streams[0]));
 }
+
+#[test]
+fn a_whole_number_may_be_written_as_an_export_does() {
+    let store = |cell: &str| {
+        let nodes = NODES.replace("groups", "store_mb").replace("west", cell);
+        import(&nodes, LINKS).ok()?.nodes.last()?.store_mb
+    };
+    assert_eq!(["1200", "1200.0", "1.200E+03"].map(store), [Some(1200); 3]);
+    assert_eq!(["1200.5", "64.000", "-64"].map(store), [None; 3]);
+}

@@ -112,6 +112,13 @@ impl Topology {
         self.extensions.regrouped.get(&stream).copied().unwrap_or(0)
     }
 
+    /// Has the stand-in for a merge count as a change of groups, if the `other` side's differ. A log may be on that side.
+    pub(crate) fn merge_groups(&mut self, other: &Self) {
+        if self.extensions.groups != other.extensions.groups {
+            self.extensions.regrouped = self.streams.keys().map(|&id| (id, self.version + 1)).collect();
+        }
+    }
+
     /// The groups that a node is in.
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = &str> {
         let groups = self.extensions.groups.iter();
@@ -148,6 +155,19 @@ mod tests {
         for names in [&[][..], &[""], &["z"], &["ost"], &["r"], &["x", "nobody"]] {
             assert!(resolve(names).is_err(), "{names:?}");
         }
+    }
+
+    #[test]
+    fn a_streams_groups_change_when_one_of_its_receivers_joins_or_leaves_on_either_side_of_a_merge() {
+        let since = |mesh: &Topology| [0, 1].map(|id| mesh.grouped_since(StreamId(id)));
+        let (usual, joined) = (sample([&["a"], &[], &[]]), sample([&["a"], &[], &["a"]]));
+        let first = usual.mesh();
+        assert_eq!(since(&sample([&["a"], &["new"], &[]]).after(&first)), [0, 0]);
+        let other = joined.after(&joined.after(&first));
+        assert_eq!(since(&other), [0, 2]);
+        let merged =
+            usual.draft.sign(Some(&usual.after(&first).merged_with(&other)), &Sample::key("operator"));
+        assert_eq!(since(&merged.unwrap())[1], 4);
     }
 
     #[test]

@@ -125,6 +125,7 @@ impl Topology {
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
         base.add_keyrings_of(other);
+        base.merge_groups(other);
         for (id, before) in base.expired_by(other) {
             base.extensions.keeping.entry(id).or_default().expire_before = Some(before);
         }

@@ -371,3 +371,12 @@ fn a_merge_that_keeps_one_sides_operators_convinces_a_node_that_missed_both() {
         assert!([merged, later].iter().all(|version| first.vouch(version.signed().clone()).is_ok()));
     }
 }
+
+#[test]
+fn a_version_that_never_knew_a_deleted_keepers_id_is_a_fork() {
+    let first = sample().mesh();
+    let deleted = sample().after(&sample().spare("spare", &["r1"]).after(&first));
+    let mut stale = rankcast_topology::Topology::clone(&sample().after(&first));
+    (stale.version, stale.unused) = (4, deleted.unused);
+    assert!(stale.descends_from(&deleted).is_err());
+}

@@ -235,3 +235,13 @@ fn a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_who_has_one_
     assert!(!takes_it(33));
     assert!(!takes_it(34), "known bug: a batch lists only 32 badges");
 }
+
+#[test]
+fn a_rekeyed_receiver_at_format_5_does_not_pass_over_its_batch_from_format_6() {
+    let (mut sample, base) = first(Format::Five, 1);
+    let mut raised = sample.clone();
+    raised.draft.format = Some(Format::Six);
+    sample.draft.nodes.last_mut().unwrap().key = Sample::key("new").public().to_string();
+    let (source, own) = (sign(&raised, Some(&base)), sign(&sample, Some(&base)));
+    assert_ne!(address(&source, "x0").0.include(own.node_named("x0").unwrap(), &own), Some(false));
+}

@@ -35,6 +35,30 @@ pub struct Stop {
     lost: Duration,
 }
 
+#[cfg(test)]
+impl Head {
+    /// A writer's fresh head of release 0.4.0 in epoch 1, whose clock has stopped before each of these times.
+    pub(crate) fn of_old_writer(time: Time, stops: &[Time]) -> Self {
+        Self {
+            deployment: rankcast_topology::DeploymentId([0; 16]),
+            stream: rankcast_topology::StreamId(0),
+            signer: rankcast_topology::NodeId(0),
+            serial: 0,
+            clock: Some(Reading { epoch: 1, time }),
+            extent: rankcast_wire::Extent { oldest: 1, next: 1, voids: Vec::new() },
+            nonces: Vec::new(),
+            stamps: Vec::new(),
+            stops: stops
+                .iter()
+                .chain([&Time::NEVER])
+                .map(|&before| Stop { before, lost: Duration::ZERO })
+                .collect(),
+            history: None,
+            tail: Default::default(),
+        }
+    }
+}
+
 /// Gives two stamps: of the clock since its first epoch, and since its latest.
 pub(super) fn write(Bounds { since, epoch, least, most, watched, .. }: Bounds, head: &mut Head) {
     let width = most.since(least);

@@ -55,7 +55,27 @@ fn lead(wall: u64, stamp: Time) -> i128 {
 
 #[cfg(test)]
 mod tests {
+    use rankcast_topology::{Sample, StreamId, Verified};
+    use rankcast_wire::{Age, Identity, Lane, Outbox};
+
     use super::*;
+    use crate::{Head, Receiver};
+
+    #[test]
+    fn a_receiver_that_was_paused_with_a_writer_of_release_0_4_0_heeds_the_stop_that_it_lists() {
+        let (mesh, key) = (Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh(), Sample::key("x"));
+        let node = mesh.node_named("x").unwrap();
+        let me = Identity { node, key, held_keys: Vec::new(), room: usize::MAX, mesh, entropy: [0; 32] };
+        let (mut receiver, out) = (Receiver::new(&me, StreamId(0)), &mut Outbox::new(Lane::Mesh));
+        let at = |seconds: u64| Time(seconds * 1_000_000);
+        let is_dated = [(10, &[][..]), (13, &[at(11)])].map(|(now, stops)| {
+            (out.now, out.wall) = (at(now), at(now).0);
+            let nonce = receiver.nonces.draw(true, &mut out.entropy, out.now, out.wall).unwrap();
+            receiver.fresh(&Verified::sign(Head::of_old_writer(at(now), stops), &me.key), &[nonce], out);
+            matches!(receiver.clock.ties().age(1, at(10), out.now), Age::AtMost(_))
+        });
+        assert_eq!(is_dated, [true, false]);
+    }
 
     #[test]
     fn an_inherited_epoch_is_dated_unless_its_wall_clock_shows_a_stop() {

@@ -73,3 +73,17 @@ impl Rivals {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    #[test]
+    fn a_rival_is_held_if_it_only_gives_a_receivers_id_to_another() {
+        let common = Sample::new().stream("s", &["r"]);
+        let [own, rival] = ["x", "y"].map(|name| common.clone().receiver(name, &["r"]).after(&common.mesh()));
+        assert!(Rivals::default().offer(&own, LinkId(0), rival.signed().clone(), Time(0)));
+    }
+}

@@ -44,6 +44,9 @@ pub fn run(Args { stream, before, topology, apply }: Args) -> Result<()> {
             "nothing was applied: {name} was last heard to end at batch {newest}, and batches that have yet to be \
              sent cannot expire"
         );
+        // A receiver that has yet to learn of an earlier order must still do so. One beyond the end was a mistake.
+        let ordered = in_force.expire_before(id);
+        let before = if ordered <= newest.saturating_add(1) { before.max(ordered) } else { before };
 
         let file = session.desk.file.display().to_string();
         session.desk.text.text =

@@ -203,7 +203,11 @@ impl Desk {
             signed.version,
             in_history(&self.history.0, last).display()
         );
-        Ok(signed.skipping_to(last))
+        let mut base = signed.skipping_to(last);
+        for version in signed.version + 1..=last {
+            self.history.get(version)?.inspect(|abandoned| base.abandon_fingerprints_of(abandoned));
+        }
+        Ok(base)
     }
 
     /// The folders of `next`'s new nodes that were given a version which it passes over.

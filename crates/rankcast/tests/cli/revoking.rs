@@ -21,6 +21,7 @@ fn a_revoked_sources_batches_are_delivered_until_operators_expire_them() {
 
     grid.fails("log expire north --before 5 --yes", "nothing was applied");
     eventually("the order", || grid.run("log expire north --before 2 --yes --wait 0s", b"").status.success());
+    grid.ok("log expire north --before 1 --yes --wait 0s");
     assert!(grid.read("topology.toml").contains("expire_before = 2"));
     let first = || grid.ok("subscribe receiver-1 --from oldest --format lines --count 1");
     eventually("the first batch to expire", || first() == "sound\n");

@@ -407,3 +407,21 @@ async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_
         }
     }
 }
+
+#[test]
+#[ignore = "needs a release's binary"]
+fn apply_takes_a_sealed_streams_key_from_an_operator_whom_the_release_left_with_it() {
+    let (mut grid, today) = released_mesh();
+    // Release 0.4.0 seals no stream.
+    if grid.ok("--version").contains("0.4.0") {
+        return;
+    }
+    grid.edit("topology.toml", "name = \"north\"\n", "name = \"north\"\nsealed = true\n");
+    let [old, new] = ["show operator.key", "operator next.key"].map(|it| grid.ok(&format!("keygen {it}")));
+    grid.edit("topology.toml", old.trim(), new.trim());
+    grid.ok("topology apply --yes --all --wait 50s");
+    grid.binary = today;
+    for expected in ["From version 2 to 3", "Nothing changes"] {
+        assert!(grid.ok("topology apply --key next.key --yes --all --wait 50s").contains(expected));
+    }
+}

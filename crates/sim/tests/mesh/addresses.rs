@@ -203,6 +203,17 @@ fn batches_for_others_that_expire_unread_are_no_gap() {
 }
 
 #[test]
+fn what_a_revoked_key_said_of_expired_batches_addressees_is_forgotten() {
+    let (mut grid, mut next) = (with_expired_batches(|_| {}), sample(Format::Six));
+    let source = next.draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
+    next.draft.revoked.push(std::mem::replace(&mut source.key, Sample::key("new").public().to_string()));
+    grid.world.prepare_key(grid.id("s"), Sample::key("new"));
+    grid.apply(next.after(&grid.mesh));
+    grid.wait(5);
+    assert_eq!(grid.read(grid.id("x")), ["Expired"; 5]);
+}
+
+#[test]
 #[should_panic(expected = "known bug: nothing says whom an expired batch was for")]
 fn batches_for_others_that_expire_while_a_receiver_is_off_are_no_gap() {
     let mut grid = with_expired_batches(|grid| grid.world.kill(grid.id("x")));

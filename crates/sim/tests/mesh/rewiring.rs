@@ -246,17 +246,24 @@ fn so_it_does_whichever_end_dials_and_though_its_other_relay_is_dead() {
 
 #[test]
 fn so_it_does_if_its_link_was_renamed_too() {
-    let mut sample = before(1.0);
-    let mut rig = Rig::new(&sample);
-    let first = rig.mesh.clone();
-    move_node(&mut sample, "a");
-    EDITS[0].1(&mut sample);
-    rig.change(&sample, "operator");
-    assert_served(&mut rig, "its relay moves");
-    rig.world.kill(rig.id("x"));
-    start_with(&mut rig, &first);
-    rig.wait(15_000);
-    assert_served(&mut rig, "an old disk knows neither its relay's address nor its link");
+    for restarts in [false, true] {
+        let mut sample = before(1.0);
+        let mut rig = Rig::new(&sample);
+        let first = rig.mesh.clone();
+        move_node(&mut sample, "a");
+        EDITS[0].1(&mut sample);
+        rig.change(&sample, "operator");
+        if restarts {
+            // By then the relay has closed the former link.
+            rig.wait(70_000);
+            restart(&mut rig, "a");
+        }
+        assert_served(&mut rig, "its relay moves");
+        rig.world.kill(rig.id("x"));
+        start_with(&mut rig, &first);
+        rig.wait(15_000);
+        assert_served(&mut rig, "an old disk knows neither its relay's address nor its link");
+    }
 }
 
 #[test]

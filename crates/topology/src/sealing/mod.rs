@@ -39,6 +39,9 @@ pub struct Sealing {
     /// The nodes that have stopped taking or sending the stream, each with the last version in which it did.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     left: BTreeMap<NodeId, u64>,
+    /// See [`Topology::abandon_fingerprints_of`]. Signing clears it.
+    #[serde(skip)]
+    fingerprints_have_leaked: bool,
 }
 
 /// The keys that one node has for a stream, the latest first. It has none for a stream that was never sealed.
@@ -136,12 +139,21 @@ impl Topology {
         self.extensions.sealing.values_mut().for_each(|sealing| sealing.abandoned.extend(versions.clone()));
     }
 
+    /// Has the next version change each key of fingerprints that an `abandoned` one gave to a further source or operator.
+    pub fn abandon_fingerprints_of(&mut self, abandoned: &Self) {
+        for (id, _) in self.sealings_in(abandoned) {
+            let has_leaked = !abandoned.key_holders(id)[1].is_subset(&self.key_holders(id)[1]);
+            self.extensions.sealing.entry(id).and_modify(|own| own.fingerprints_have_leaked |= has_leaked);
+        }
+    }
+
     /// Adds the keyrings of the `other` side of a fork.
     pub(crate) fn add_keyrings_of(&mut self, other: &Self) {
         for (id, theirs) in self.sealings_in(other) {
             let own = self.extensions.sealing.entry(id).or_default();
             own.since = own.since.max(theirs.since);
             own.abandoned.extend(&theirs.abandoned);
+            own.fingerprints_have_leaked |= theirs.fingerprints_have_leaked;
             for (&node, &version) in &theirs.left {
                 own.left.entry(node).and_modify(|own| *own = version.max(*own)).or_insert(version);
             }
@@ -208,13 +220,16 @@ pub(crate) fn sign(topology: &mut Topology, operator: &SecretKey) -> Result<(), 
             secret.update(&noise);
         }
         let [readers, writers] = topology.key_holders(id);
-        let may_stay = !sealing.abandoned.contains(&(topology.version - 1));
+        // No receiver holds a key of fingerprints, and a new one keeps jobs from resuming.
+        let has_leaked = [
+            sealing.abandoned.contains(&(topology.version - 1)),
+            std::mem::take(&mut sealing.fingerprints_have_leaked),
+        ];
         for (kind, rings, holders) in
             [(0, &mut sealing.payloads, readers), (1, &mut sealing.fingerprints, writers)]
         {
             let fresh = StreamKey::new(secret.clone().update(&[id.0, kind]).finalize().into());
-            // No receiver holds a key of fingerprints, and a new one keeps jobs from resuming.
-            let ring = next_ring(rings, &holders, (fresh, may_stay || kind == 1), operator).ok_or_else(|| {
+            let ring = next_ring(rings, &holders, (fresh, !has_leaked[usize::from(kind)]), operator).ok_or_else(|| {
                 let name = topology.stream_name(id);
                 format!("this key cannot open sealed stream {name}; sign with one that is an operator's on both sides")
             })?;

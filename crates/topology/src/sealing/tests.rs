@@ -135,3 +135,23 @@ fn a_source_stops_for_a_rival_that_has_removed_its_standby() {
     let (own, rival) = (both.after(&both.mesh()), sample(&["x"]).after(&both.mesh()));
     assert!(own.is_overruled(own.node_named("s").unwrap(), &rival));
 }
+
+#[test]
+fn a_source_stops_for_a_rival_that_has_sealed_its_stream() {
+    let mut open = sample(&["x"]);
+    open.draft.streams[0].sealed = false;
+    let (own, rival) = (open.after(&open.mesh()), sample(&["x"]).after(&open.mesh()));
+    assert!(own.is_overruled(own.node_named("s").unwrap(), &rival));
+}
+
+#[test]
+fn a_source_that_only_an_abandoned_version_lists_lacks_the_next_key_of_fingerprints() {
+    let first = sample(&["x"]).mesh();
+    for (abandoned, count) in [(sample(&["x"]).standby("stranger", &["a"]), 2), (sample(&["x", "y"]), 1)] {
+        let mut base = first.skipping_to(2);
+        base.abandon_fingerprints_of(&abandoned.after(&first));
+        let next = sample(&["x"]).draft.sign(Some(&base), &Sample::key("operator")).unwrap();
+        assert_eq!(keys(&next, "s").fingerprints.len(), count);
+        assert!(sample(&["x"]).after(&next).says_the_same_as(&next));
+    }
+}
