@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use rankcast_topology::Role;
 use rankcast_wire::Time;
 
 /// Five times the delay that the mesh aims for, so that no ordinary hiccup comes near it.
@@ -21,6 +22,8 @@ const LATE: Duration = Duration::from_millis(60);
 const CALM: Duration = Duration::from_secs(2);
 /// A queue of less than a full flight is far from overflowing, and to fetch it by repair would only cost more.
 const LEAST_QUEUE_BYTES: usize = 1 << 20;
+/// Repair costs a receiver less than its feed. So there a queue of any size is overload once it makes subscribers `behind`.
+const BEHIND: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) enum Load {
@@ -36,9 +39,10 @@ pub(crate) enum Load {
 
 impl Load {
     /// Takes frames that `reached` the machine then, and whose turn has come `now`, with so many bytes `queued` behind them.
-    pub fn opened(&mut self, reached: Time, queued: usize, now: Time) {
+    pub fn opened(&mut self, reached: Time, queued: usize, role: Role, now: Time) {
         let wait = now.since(reached);
-        let piles_up = wait > VERY_LATE && queued >= LEAST_QUEUE_BYTES;
+        let piles_up =
+            wait > VERY_LATE && queued >= LEAST_QUEUE_BYTES || wait > BEHIND && role == Role::Receiver;
         *self = match *self {
             Self::Overloaded { until } if now < until && wait <= LATE => return,
             Self::Overloaded { until } if now < until => Self::Overloaded { until: now + CALM },
@@ -63,7 +67,7 @@ mod tests {
         let mut load = Load::default();
         let open = |(index, wait): (u64, &u64)| {
             let now = Time(index * 100_000 + wait * 1000);
-            load.opened(Time(index * 100_000), queued, now);
+            load.opened(Time(index * 100_000), queued, Role::Receiver, now);
             now < load.overloaded_until()
         };
         (0..).zip(waits_ms).map(open).collect()
@@ -75,6 +79,7 @@ mod tests {
         assert_eq!(verdicts(LEAST_QUEUE_BYTES, &[300, 290, 280, 270]), [false, false, false, true]);
         assert_eq!(verdicts(LEAST_QUEUE_BYTES, &[5, 400, 330, 260, 190, 120, 50]), [false; 7]);
         assert_eq!(verdicts(0, &[5, 100, 200, 300]), [false; 4]);
+        assert_eq!(verdicts(0, &[5, 100, 600, 1100]), [false, false, false, true]);
     }
 
     #[test]

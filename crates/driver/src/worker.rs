@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankcast_link::Kind;
 use rankcast_protocol::Input;
-use rankcast_topology::LinkId;
+use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Counter, Identity, Lane, Topic};
 
 use crate::{
@@ -86,7 +86,8 @@ impl<O: Clone> Worker<O> {
     /// Gives a lane the frames in a run.
     pub fn open(&mut self, run: Run, host: &mut dyn Host<O>) {
         let (link, count) = (run.link, run.count());
-        self.load.opened(run.reached, self.backlog.run_bytes(), host.now());
+        let role = self.identity.mesh.nodes.get(&self.identity.node).map_or(Role::Relay, |me| me.role);
+        self.load.opened(run.reached, self.backlog.run_bytes(), role, host.now());
         let lane = run.lane().filter(|lane| self.lanes.contains_key(lane));
         match lane.and_then(|lane| Some((lane, self.ports.open(lane, run, host)?))) {
             None => host.count(Counter::Stray, count),

@@ -14,6 +14,8 @@ use crate::{Gate, Terms, liveness::LEAST_PATIENCE};
 
 /// The last copy waits for this part of a round trip, to get clear of a burst. QUIC gives its original up after an eighth.
 const SPACING: u32 = 16;
+/// A copy that is this part of a round trip late is dropped, as QUIC sends the packet again in any case.
+const OVERDUE: u32 = 8;
 /// A resending on a longer path costs more of the 3 s that a repair may take. So each such part of a round trip adds
 /// a copy, and copies as many bytes again of what follows.
 pub(super) const LONG: Duration = Duration::from_millis(400);
@@ -56,6 +58,8 @@ pub(crate) struct Repeats {
     acks: u64,
     pings: u32,
     declared_round_trip: Duration,
+    /// How late a copy may go.
+    patience: Duration,
     /// The bytes that are yet to be copied.
     owed: u64,
     /// Each batch with its segment size, and when it is due.
@@ -78,6 +82,7 @@ impl Repeats {
             acks: 0,
             pings: 0,
             declared_round_trip: terms.round_trip + terms.full_exchange(),
+            patience: Duration::ZERO,
             owed,
             waiting,
         }
@@ -105,8 +110,8 @@ impl Repeats {
         }
         self.watch_frames(now, gate, round_trip);
         self.plan_ping(now, quic);
-        // Those that the link has had no room for are too late by now.
-        while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
+        self.patience = longest / OVERDUE + HOST_DELAY;
+        self.drop_overdue(now);
         let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
         self.owed = (self.owed + gate.idle_loss.swap(0, Relaxed) * u64::from(copies)).min(MOST_OWED);
         let lately = |at: Option<Time>| at.is_some_and(|at| now < at + MEMORY * longest);
@@ -132,6 +137,12 @@ impl Repeats {
             }
         }
         has_message
+    }
+
+    /// Drops the copies that the link has had no room for. Later, they would pass for reordering, and teach the neighbour to
+    /// wait as long at every loss.
+    fn drop_overdue(&mut self, now: Time) {
+        while self.waiting.pop_front_if(|(due, ..)| *due + self.patience < now).is_some() {}
     }
 
     fn longest(&self, quic: &Connection) -> Duration {
@@ -163,6 +174,7 @@ impl Repeats {
 
     /// Puts a batch that is due in `buffer`, and returns its segment size.
     pub(crate) fn take(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<usize> {
+        self.drop_overdue(now);
         let (_, batch, segment) = self.waiting.pop_front_if(|(due, ..)| *due <= now)?;
         buffer.extend_from_slice(&batch);
         Some(segment)

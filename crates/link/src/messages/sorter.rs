@@ -8,7 +8,7 @@
 //! therefore change when packets are taken, and no more.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -46,13 +46,15 @@ pub(super) struct Sorter<P> {
     arrivals: VecDeque<(Time, (u64, u64))>,
     /// Numbers that were given up, and when they were first overtaken.
     gaps: VecDeque<(Range<u64>, Time)>,
+    /// The latest of those that have come.
+    counted: BTreeSet<u64>,
     hold: Hold,
 }
 
 impl<P> Sorter<P> {
     pub(super) fn new() -> Self {
-        let (held, count, arrivals, gaps) = Default::default();
-        Self { held, count, arrivals, gaps, hold: Hold { limit: LEAST_LIMIT, ..Hold::default() } }
+        let (held, count, arrivals, gaps, counted) = Default::default();
+        Self { held, count, arrivals, gaps, counted, hold: Hold { limit: LEAST_LIMIT, ..Hold::default() } }
     }
 
     /// How long a gap is waited for.
@@ -68,7 +70,8 @@ impl<P> Sorter<P> {
 
     /// Takes a packet that came at `arrived`, and passes on all that are then in order.
     pub(super) fn push(&mut self, arrived: Time, number: u64, packet: P, reader: &mut impl Reader<P>) {
-        self.hold.count(arrived, self.lateness(arrived, number));
+        let lateness = self.take_lateness(arrived, number);
+        self.hold.count(arrived, lateness);
         if number <= reader.next() {
             reader.take(packet);
         } else {
@@ -101,11 +104,15 @@ impl<P> Sorter<P> {
         self.arrivals.front().map(|&(overtaken, _)| overtaken + self.hold.time)
     }
 
-    /// The hold that a packet would have needed, if it had been given up.
-    fn lateness(&self, arrived: Time, number: u64) -> Option<Duration> {
+    /// The hold that a packet would have needed, if it had been given up. It counts once, however many copies come.
+    fn take_lateness(&mut self, arrived: Time, number: u64) -> Option<Duration> {
         self.gaps.back().filter(|(newest, _)| number < newest.end)?;
         let (gap, overtaken) = &self.gaps[self.gaps.partition_point(|(gap, _)| gap.end <= number)];
-        gap.contains(&number).then(|| arrived.since(*overtaken))
+        let lateness = gap.contains(&number).then(|| arrived.since(*overtaken))?;
+        if self.counted.len() > REMEMBERED {
+            self.counted.pop_first();
+        }
+        self.counted.insert(number).then_some(lateness)
     }
 }
 
@@ -184,6 +191,14 @@ mod tests {
         }
         assert!(sorter.hold() == Duration::from_micros(900) && taken.0[64..].is_sorted());
         (0..100 * SPELL).for_each(|at| sorter.hold.count(Time(800 * u64::from(200 + at)), None));
+        assert_eq!(sorter.hold(), Duration::ZERO);
+    }
+
+    #[test]
+    fn copies_of_one_lost_packet_teach_no_hold() {
+        let (mut sorter, mut taken) = holding(0);
+        sorter.push(Time(0), 1, Some(1), &mut taken);
+        (1..=48).for_each(|copy| sorter.push(Time(copy * 1000), 0, Some(0), &mut taken));
         assert_eq!(sorter.hold(), Duration::ZERO);
     }
 

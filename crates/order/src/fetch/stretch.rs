@@ -2,8 +2,8 @@
 //!
 //! On a way that is much longer than declared, a window brings less than the stream. At the edge of expiry it brings
 //! nothing, since each request arrives too late, and so it never grows. Queues lengthen a round trip too, and a window
-//! of frames that always followed it would feed them. So those go by the declared one for as long as nothing is at stake.
-//! Messages yield to a queue, and follow as soon as the node lags.
+//! that always followed it would feed them. So it follows only once the node lags. Frames do not yield to a queue as
+//! messages do, so a way becomes too long for messages only when a batch is at stake.
 
 use rankcast_wire::{Seq, Time};
 

@@ -5,6 +5,7 @@ mod gather;
 mod held;
 mod parcel;
 mod part;
+mod queue;
 mod rush;
 mod short;
 mod supply;
@@ -14,12 +15,11 @@ pub use held::Corrected;
 pub(crate) use held::Packets;
 pub(crate) use parcel::Dispatch;
 pub use part::SpoiledPart;
-use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Outbox, Seq, Topic, decode};
+use rankcast_wire::{Counter, Outbox, decode};
 pub(crate) use rush::Rush;
 pub(crate) use supply::{Arrival, Supply};
 
-use crate::{fetch::Asked, message::RepairMessage};
+use crate::message::RepairMessage;
 
 /// Above the largest batch under the widest code.
 const MAX_MESSAGE_BYTES: usize = 3 << 20;
@@ -29,15 +29,4 @@ pub(crate) fn parse(bytes: &[u8], out: &mut Outbox) -> Option<RepairMessage> {
     let message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
     out.count(Counter::Malformed, message.is_none().into());
     message
-}
-
-/// Answers reminders of requests that are not here.
-pub(crate) fn deny(link: LinkId, reminders: Vec<Asked<Seq>>, out: &mut Outbox) {
-    if !reminders.is_empty() {
-        out.send(
-            link,
-            Topic::Repair,
-            &RepairMessage::Lost(reminders.iter().map(|asked| asked.key).collect()),
-        );
-    }
 }

@@ -71,13 +71,9 @@ fn notices_starving(share: f64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it notices late")]
 fn a_starved_receiver_finds_that_it_is_behind_and_then_catches_up() {
-    // Which shares meet the blind spot changes with any shift of timing.
-    assert!(
-        (260..350).step_by(5).all(|permille| notices_starving(f64::from(permille) / 1e3)),
-        "known bug: it notices late"
-    );
+    // Heartbeats alone miss it at some shares, which change with any shift of timing.
+    assert!((260..350).step_by(5).all(|permille| notices_starving(f64::from(permille) / 1e3)));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Batches that are still lost. See "Known bugs" in `docs/testing.md`.
+//! A job of full batches among small ones, on a narrow link.
 
 use std::time::Duration;
 
@@ -43,10 +43,9 @@ fn the_tests_keep_batches_for_as_long_as_a_topology_does_by_default() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: later batches expire")]
 fn a_job_of_full_batches_costs_no_later_ones_on_a_very_narrow_and_long_link() {
     assert_eq!(lost_after_a_job(2.0, 100.0, RETENTION), 0);
-    assert_eq!(lost_after_a_job(1.0, 300.0, RETENTION), 0, "known bug: later batches expire");
+    assert_eq!(lost_after_a_job(1.0, 300.0, RETENTION), 0);
 }
 
 #[test]
