@@ -334,6 +334,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug: it passes for the repeat's")]
+    fn an_answer_that_comes_after_a_minute_is_not_taken_for_a_repeats() {
+        let mut bay = Bay::new();
+        bay.order(1, OPEN);
+        bay.wait(NEVER);
+        bay.order(2, OPEN);
+        bay.hear(OPEN, NO);
+        assert_eq!(bay.told(), [(1, None)], "known bug: it passes for the repeat's");
+    }
+
+    #[test]
     fn a_lost_selection_casts_no_doubt_on_the_next() {
         for lose in [|bay: &mut Bay| bay.wait(TO_CONFIRM), |bay: &mut Bay| bay.0.disconnect(bay.1)] {
             let (mut bay, select) = (Bay::new(), OPEN | 0x80);

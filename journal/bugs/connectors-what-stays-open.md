@@ -1,0 +1,14 @@
+# What stays open in the connectors
+
+Testers (models) of the connectors found these, on real processes of 0.5.0 or by reading.
+
+**A breaker operates, and its master gets no answer.** That happened to 79 of 21,010 commands under 240 faults. A gateway that dies just before it writes a command to the RTU, and one that dies just after, leave the same state everywhere but in the RTU.
+A disk would not help, since the write to it and the write to the socket cannot be one step. Giving the command again could operate twice, and IEC 104 has no way to ask an RTU what it was told. So the only true answer is doubt, for which the protocol has no word.
+
+**Can a publisher operate a breaker against the grants?** No. It needs the `publish` grant at a source, which the manual says is the right to command RTUs, and it must read the ticket from its own batch's reply.
+It [could send what is no command](gateway-small-faults.md), which is mended. Whoever reaches `--listen` is a master, as IEC 104 has no login.
+
+**An RTU's answer that comes after 60 s** passes for an equal command's. Any finite time has that fault, and with none, one dropped answer would put every later equal command in doubt for good.
+
+**Leads that nobody has reproduced.** A restarted RTU's gateway has forgotten which master's command came later, which matters if two masters' gateways command one object within `--valid-for` across the restart.
+Commands for dead stations book two batches of a burst's room, and use one.
