@@ -6,6 +6,6 @@
 
 **Fix.** Every reply renews the states up to the last request that the receiver had read. A far reader with a backlog sends one every 100 ms.
 
-**Test.** `test_leases.py`: `test_a_far_reader_works_through_a_backlog…`.
+**Test.** `test_leases.py`: `test_a_far_reader_works_through_a_backlog…`. I saw that fail against the earlier build.
 
 **Cost.** Those requests. A receiver of 0.5.0 does not say which it has read, so there the bug stays.

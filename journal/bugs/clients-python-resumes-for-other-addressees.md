@@ -6,4 +6,4 @@
 
 **Fix.** It takes `to`, as `send` does. Without that it has nothing to compare, and a job of 0.5.0 may have addressed each batch differently. C has no such call.
 
-**Test.** `test_receipts.py`: `test_a_job_is_not_resumed_for_other_addressees`.
+**Test.** `test_receipts.py`: `test_a_job_is_not_resumed_for_other_addressees`. I saw that fail against the earlier build.

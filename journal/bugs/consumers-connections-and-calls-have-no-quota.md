@@ -6,6 +6,6 @@
 
 **Fix.** Connections, gRPC calls of every kind and the bytes of requests count against their client.
 
-**Test.** `cli/quotas.rs`: `one_clients_idle_connections…` and `single_calls_past…`.
+**Test.** `cli/quotas.rs`: `one_clients_idle_connections…` and `single_calls_past…`. I saw that fail against the earlier build.
 
 **Cost.** The limits are new. `docs/api.md` has them.

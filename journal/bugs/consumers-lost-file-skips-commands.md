@@ -6,6 +6,6 @@
 
 **Fix.** A second file lists the names and streams that have had a position. It changes only when that list does. For a listed name with no position, `now` becomes `oldest`, with `new_consumer`.
 
-**Test.** `cli/repeats.rs`: `a_consumer_from_now_skips_nothing_though_its_receivers_file_is_damaged`.
+**Test.** `cli/repeats.rs`: `a_consumer_from_now_skips_nothing_though_its_receivers_file_is_damaged`. I saw that fail against the earlier build.
 
 **Cost.** Such a consumer gets again all that the log keeps, as one from `oldest` does.

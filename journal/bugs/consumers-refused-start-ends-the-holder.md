@@ -6,7 +6,7 @@
 
 **Fix.** A receiver checks the starts before it hands the name over. A client asks the receiver that it will read at first, and the others only then.
 
-**Test.** `cli/holders.rs`: `a_start_that_is_refused…`, which was an expected failure.
+**Test.** `cli/holders.rs`: `a_start_that_is_refused…`, which was an expected failure. I saw that fail against the earlier build.
 
 **What is left.** A position beyond the head is refused only once the log has answered. That takes a stream in which the name has no position.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A run's last acknowledgement says how far its application read. Where a run may have had more than it acknowledged, the next one warns and sets `may_repeat`. The receiver saves that doubt with the position. `subscribe --position` keeps it in the first byte of its lock.
 
-**Test.** `cli/repeats.rs`.
+**Test.** `cli/repeats.rs`. I saw that fail against the earlier build.
 
 **What is left.** [The repeat itself](../what-no-consumer-can-know.md). There is no warning if the receiver crashes too, before it has saved that the run began.
 

@@ -8,6 +8,6 @@
 
 [An earlier note](../consumers.md#what---position-still-does) ruled this out, as the process would hold the lock against the next run. But it holds the pipe too, so a reader that reads to the end finds the position saved. Any other run waits for it.
 
-**Test.** `cli/outputs.rs`: `a_parent_that_reads_only_after_the_exit…`, which replaces an expected failure.
+**Test.** `cli/outputs.rs`: `a_parent_that_reads_only_after_the_exit…`, which replaces an expected failure. I saw that fail against the earlier build.
 
 **Cost.** The exit no longer shows that the position is final. A service manager that ends the process causes repeats, of which the next start warns. For that reason a named pipe is still waited for.

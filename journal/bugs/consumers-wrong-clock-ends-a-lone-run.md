@@ -6,6 +6,6 @@
 
 **Fix.** The receiver saves the age, on the clock of its machine's boot. After a boot, the holder gets 8 s to call. The other run then gives way only if the holder has acknowledged more. No rule reads a wall clock.
 
-**Test.** `cli/holders.rs`: `a_dead_run_with_a_higher_rank…`.
+**Test.** `cli/holders.rs`: `a_dead_run_with_a_higher_rank…`. I saw that fail against the earlier build.
 
 **Cost.** After a boot, a run with a lower rank cannot use that receiver for 8 s, if it never has before.

@@ -11,3 +11,5 @@
 **Test.** `mesh/receipts.rs`: `a_receiver_with_no_subscriber_confirms_nothing…`.
 
 **Cost.** After an outage or with an empty disk, such a receiver confirms only once it has caught up.
+
+**A subscriber from `now` that reconnects** lets the batches that it joined past be confirmed, as a tester (a model) suspected. That is the same rule: between its calls the receiver has no subscriber, and confirms only what it has verified.

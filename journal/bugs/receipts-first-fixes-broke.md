@@ -10,6 +10,6 @@
 | A command through a gateway of 0.5.0 took a second. | A reply waited for the client's count of what it had read. | A reply or an acknowledgement shows that its batch was read. | `mesh/replies.rs`: `a_reply_waits_for_no_other…` |
 | A backlog with 600 stale batches, acknowledged once, lost its first receipts. | The client kept 512 runs. | It keeps as many as a receiver does. | `cli/lost_receipts.rs`: `scattered_batches…` |
 | Scattered waits among thousands of such runs timed out. | A reminder spanned them all, so letters brought runs that nobody wanted. | Reminders for a consumer name exactly what is waited for. | The same. |
-| A resumed job of 2,000 batches took 40 s over a round trip of 20 ms. | It asked for one number at a time. | It asks for 48. | The tester's script alone. |
+| A resumed job of 2,000 batches took 40 s over a round trip of 20 ms. | It asked for one number at a time. | It asks for 48. | `test_receipts.py`: `test_a_resumed_job_asks…` |
 
 **My wrong guess** was that a lasting record of gaps would cost more true receipts than it was worth, and that "not acted on" was always the safe answer. It invites the operator to send the command again.

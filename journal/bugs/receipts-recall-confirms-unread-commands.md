@@ -8,4 +8,4 @@
 
 **Test.** `cli/taken.rs`: `a_hung_subscriber_holds_receipts_back…`. I saw it fail without the fix.
 
-**Cost.** A field in `SubscribeRequest` and one in `SubscribeReply`. A client that does not set it learns of a recall only by the call's end, so its place is held for the 2 s alone.
+**Cost.** A field in `SubscribeRequest` and one in `SubscribeReply`.

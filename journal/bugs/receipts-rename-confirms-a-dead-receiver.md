@@ -8,6 +8,6 @@
 
 **Fix.** An answer gives each lacking receiver's [badge](../badges.md), and the next slice asks by that. The client drops a receiver only if an answer has confirmed it. Comparing names more loosely would not do: the old name may have become another receiver's group.
 
-**Test.** `cli/lost_receipts.rs`: `a_wait_follows_a_receiver…`, and `confirmer/receivers.rs`.
+**Test.** `cli/lost_receipts.rs`: `a_wait_follows_a_receiver…`, and `confirmer/receivers.rs`. I saw that fail against the earlier build.
 
 **Cost.** A field in `WaitRequest` and one in `WaitReply`. A source of 0.5.0 knows neither, so there a name that has become others' group can still mislead.

@@ -1,10 +1,12 @@
 """Waiting until receivers have a batch."""
 
 import pickle
+import subprocess
 import time
 
 import pytest
-from conftest import Mesh
+from conftest import RANKCAST, Mesh
+from lines import line_to
 
 from rankcast import Batch, Gap, NotSent, Oldest, Passed, Publisher, Refused, Reply, Subscriber, Unconfirmed
 
@@ -98,3 +100,15 @@ def test_a_job_is_not_resumed_for_other_addressees(mesh: Mesh) -> None:
             with pytest.raises(Refused, match="other addressees"):
                 publisher.skip_sent([b"open", b"close"], to=other)
         assert publisher.skip_sent([b"open", b"close"], to="receiver-1") == [b"close"]
+
+
+def test_a_resumed_job_asks_about_its_earlier_batches_many_at_a_time(mesh: Mesh) -> None:
+    count, trip = 400, 0.1
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        for _ in range(count):
+            publisher.send(b"x")
+    with line_to(mesh, "source-1") as line:
+        line.request_delay = trip
+        flags = ["--id", "job", "--resume", "--format", "lines", "--wait", "all"]
+        command = [RANKCAST, "publish", "line.sock", *flags]
+        subprocess.run(command, cwd=mesh.root, input=b"x\n" * count, check=True, timeout=count * trip / 2)

@@ -20,6 +20,19 @@ pub enum Error {
 }
 
 impl Error {
+    /// Why none of several nodes serves. The last one's cause alone may only be that it is a standby.
+    pub(crate) fn unavailable_at_all<'a>(failures: impl Iterator<Item = &'a Self>) -> Option<Self> {
+        let mut causes = Vec::new();
+        for failure in failures {
+            if let Self::Unavailable(cause) = failure
+                && !causes.contains(&cause.as_str())
+            {
+                causes.push(cause);
+            }
+        }
+        (!causes.is_empty()).then(|| Self::Unavailable(causes.join(". At another: ")))
+    }
+
     /// Whether a sound receiver has ended a subscription so that its unread batches are dropped.
     pub(crate) fn is_recall(&self) -> bool {
         matches!(self, Self::Unavailable(reason) if reason == crate::transport::RECALLED)

@@ -99,6 +99,11 @@ pub fn left_out(consumer: &str) -> String {
     format!("{LEFT_OUT}{consumer}")
 }
 
+/// The name for those that it has left out, though an earlier run may have acted on them. They count only for replies.
+pub fn in_doubt(consumer: &str) -> String {
+    left_out(&left_out(consumer))
+}
+
 pub(crate) const LEFT_OUT: char = '!';
 
 /// Replies that only their receiver and the writer can read.

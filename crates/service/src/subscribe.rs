@@ -61,8 +61,11 @@ pub async fn open(
         omit_unvouched: !first.all_gaps,
         waited: Duration::from_millis(first.waited_ms.into()),
     };
-    let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
+    let mut feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
         .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
+    if !first.ended {
+        feed.keep_lent();
+    }
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];

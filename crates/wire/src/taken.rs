@@ -32,6 +32,8 @@ pub struct Span<'a> {
     pub seqs: Range<Seq>,
     /// If not, they were left out.
     pub is_taken: bool,
+    /// Whether they were left out by a run that cannot speak for an earlier one.
+    pub is_in_doubt: bool,
     run: &'a Run,
 }
 
@@ -130,8 +132,19 @@ impl Reading {
             let start = left_out[..at].last().map_or(run.seqs.start, |before| before.end);
             let out = left_out.get(at).cloned().unwrap_or(*next..*next);
             [
-                Span { seqs: start..out.start, is_taken: true, run },
-                Span { seqs: out.start.max(*repeats_below)..out.end, is_taken: false, run },
+                Span { seqs: start..out.start, is_taken: true, is_in_doubt: false, run },
+                Span {
+                    seqs: out.start..out.end.min(*repeats_below),
+                    is_taken: false,
+                    is_in_doubt: true,
+                    run,
+                },
+                Span {
+                    seqs: out.start.max(*repeats_below)..out.end,
+                    is_taken: false,
+                    is_in_doubt: false,
+                    run,
+                },
             ]
         })
     }

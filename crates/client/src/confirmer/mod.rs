@@ -202,10 +202,11 @@ impl Confirmer {
                         asks.iter_mut().flatten().for_each(|ask| *ask = now);
                     }
                     asks[source] = Some(now + slice / RETRIES_IN_A_SLICE);
-                    if let (error @ Error::Unavailable(_), _) = &failure {
-                        standing = standing.or(Err(error.clone()));
-                    }
                     failures[source] = Some(failure);
+                    if let Some(error) = Error::unavailable_at_all(failures.iter().flatten().map(|it| &it.0))
+                    {
+                        standing = standing.or(Err(error));
+                    }
                     if let Some(refusal) =
                         refusal(&failures, newest.load(Relaxed)).filter(|_| !failures.contains(&None))
                     {

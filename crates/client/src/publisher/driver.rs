@@ -51,8 +51,8 @@ pub(super) struct Driver {
     least_seq: u64,
     countdown: Countdown,
     lookout: Lookout,
-    /// Why the latest try of this wait failed.
-    cause: Option<Error>,
+    /// Why the latest try of this wait failed, at each source.
+    causes: std::collections::BTreeMap<usize, Error>,
     warned: bool,
 }
 
@@ -79,7 +79,7 @@ impl Driver {
             least_seq: 0,
             countdown,
             lookout: Lookout::default(),
-            cause: None,
+            causes: Default::default(),
             warned: false,
         }
     }
@@ -109,7 +109,7 @@ impl Driver {
         self.lookout.opened(self.sources.place(), call.term.clone());
         self.lookout.post(self.sources.all(), &self.publisher, self.ticket);
         if self.offered.is_empty() {
-            (self.cause, self.warned) = (None, false);
+            (self.causes, self.warned) = Default::default();
             self.countdown.restart();
         }
         Ok(call)
@@ -212,17 +212,21 @@ impl Driver {
         } else {
             self.countdown.is_over()
         };
-        if gives_up || !matches!(error, Error::Unavailable(_)) {
+        if !matches!(error, Error::Unavailable(_)) {
             return Err(error);
+        }
+        self.causes.insert(self.sources.place(), error.clone());
+        if gives_up {
+            return Err(Error::unavailable_at_all(self.causes.values()).unwrap_or(error));
         }
         if !std::mem::replace(&mut self.warned, true) {
             tracing::warn!(publisher = self.publisher.id, "{error}; trying again");
         }
-        self.cause = Some(error);
         let pause = self.sources.failed();
         self.in_time(None, sleep(pause))
             .await
             .or_else(|error| if self.lookout.knows_writer() { Ok(()) } else { Err(error) })
+            .map_err(|error| Error::unavailable_at_all(self.causes.values()).unwrap_or(error))
     }
 
     /// Whether neither the opening nor a batch waits.
@@ -268,7 +272,7 @@ impl Driver {
     /// What to report of a try that ran out of time. If that was short, the one before has more to say.
     fn no_answer(&self) -> Error {
         let waited = self.countdown.unanswered();
-        self.cause.clone().filter(|_| waited <= TO_NOTICE).unwrap_or_else(|| {
+        self.causes.get(&self.sources.place()).or(self.causes.values().next()).cloned().filter(|_| waited <= TO_NOTICE).unwrap_or_else(|| {
             Error::Unavailable(format!(
                 "the source gave no answer for {:.1} s; check that it and its keepers run, or allow longer",
                 waited.as_secs_f64()
@@ -399,7 +403,7 @@ impl Driver {
         if let Some(pending) = self.offered.pop_front() {
             pending.settle(result);
         }
-        (self.cause, self.warned) = (None, false);
+        (self.causes, self.warned) = Default::default();
         self.countdown.restart();
         self.sources.served();
         Ok(())

@@ -21,6 +21,8 @@ pub(super) struct Cursor {
     /// When it was first asked for, and when it was found to have been without a state for too long.
     asked: Option<Duration>,
     doubted: Option<Duration>,
+    /// Until when its state holds, if that is from a call that has been given up.
+    pub holds_until: Option<Duration>,
 }
 
 impl Cursor {
@@ -34,6 +36,7 @@ impl Cursor {
             stirred: Duration::ZERO,
             asked: None,
             doubted: None,
+            holds_until: None,
         }
     }
 
@@ -53,8 +56,18 @@ impl Cursor {
         (waited - waited / 500).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
-    /// When a stream that has had no state is to be taken for silent.
+    /// Its call is given up, though it has not failed. The next must give a state before the `lease` ends.
+    pub fn change_call(&mut self, lease: Option<Duration>) {
+        if self.state.is_some_and(|state| state != State::Silent) {
+            self.holds_until.get_or_insert(lease.unwrap_or_default().max(clock::now() + GRACE));
+        }
+    }
+
+    /// When a stream that has no state from its present call is to be taken for silent.
     pub fn silent_from(&mut self, now: Duration) -> Option<Duration> {
+        if self.holds_until.is_some() {
+            return self.holds_until;
+        }
         let due = self.asked.filter(|_| self.state.is_none())? + TO_FIRST_STATE;
         Some(if now < due { due } else { *self.doubted.get_or_insert(now) + GRACE })
     }
@@ -64,7 +77,9 @@ impl Cursor {
         let mut news = true;
         let last = |seq| (history != 0).then_some(LastBatch { seq, history });
         match (kind, &mut self.start) {
-            (Kind::State(state), _) => news = self.state.replace(*state) != Some(*state),
+            (Kind::State(state), _) => {
+                (news, self.holds_until) = (self.state.replace(*state) != Some(*state), None)
+            }
             (Kind::NewConsumer, _) => news = !self.begun,
             (Kind::Begin(begin), Start::At(at))
                 if (&begin.deployment, begin.next) == (&at.deployment, at.next) =>

@@ -131,7 +131,7 @@ impl Reading {
     /// Gives up a call that has failed, and returns the error if no other can do better.
     fn recover(&mut self, error: Error) -> Result<(), Error> {
         match error {
-            error if error.is_recall() => self.call = Call::Due(Instant::now()),
+            error if error.is_recall() => self.call_again(),
             Error::Unavailable(reason) => {
                 // This one may take it when it is back, unless nothing shows that any would.
                 self.refusals = if self.accepted { 0 } else { self.refusals };
@@ -202,7 +202,7 @@ impl Reading {
             biased;
             () = self.homing.due() => {
                 self.receivers.go_to(0);
-                self.call = Call::Due(Instant::now());
+                self.call_again();
                 Ok(None)
             }
             event = intake.next(batches, live) => self.take(event?),
@@ -244,9 +244,9 @@ impl Reading {
     /// Silences the streams whose first state is overdue, and says how soon to look at the streams again, if at all.
     fn patience(&mut self) -> Option<Duration> {
         let mut patience = None;
-        for cursor in
-            self.cursors.iter_mut().filter(|cursor| matches!(cursor.state, None | Some(State::Silent)))
-        {
+        for cursor in self.cursors.iter_mut().filter(|cursor| {
+            matches!(cursor.state, None | Some(State::Silent)) || cursor.holds_until.is_some()
+        }) {
             let now = clock::now();
             let wait = cursor.silent_from(now).map(|due| due.saturating_sub(now));
             if wait == Some(Duration::ZERO) {
@@ -274,6 +274,14 @@ impl Reading {
         let mut split = self.beside(cursor);
         split.try_next();
         Some(split)
+    }
+
+    fn call_again(&mut self) {
+        if let Call::Open(intake) = std::mem::replace(&mut self.call, Call::Due(Instant::now())) {
+            self.cursors
+                .iter_mut()
+                .for_each(|cursor| cursor.change_call(intake.lease(cursor.start.stream())));
+        }
     }
 
     fn try_next(&mut self) {

@@ -77,6 +77,11 @@ impl Standings {
         !self.0.is_empty() && self.0.values().all(|standing| standing.told == Some(SILENT))
     }
 
+    /// When a stream's lease ends.
+    pub fn lease(&self, stream: &str) -> Option<Duration> {
+        self.0.get(stream)?.lease
+    }
+
     /// Whether every lease that the reader relies on still runs.
     pub fn hold(&self, now: Duration) -> bool {
         self.0.values().filter_map(Standing::relied_on).all(|end| now < end)

@@ -187,6 +187,15 @@ mod tests {
     }
 
     #[test]
+    fn young_batches_for_everyone_are_taken_though_their_call_never_said_what_was_read() {
+        let handed = &mut handed(Time::NEVER);
+        handed.events.iter_mut().for_each(|(event, _)| event.alike_until = at(30_000));
+        handed.rewind(2, 4, at(9000));
+        send(handed, 2, 7..9, Time::NEVER);
+        assert_eq!(taken(handed, 9, 9005), [2, 3, 7, 8]);
+    }
+
+    #[test]
     fn a_position_that_was_reached_elsewhere_shows_nothing_here() {
         // The receiver wakes from a freeze to old requests and a new position, and only then to the call's end.
         let handed = &mut handed(Time::NEVER);

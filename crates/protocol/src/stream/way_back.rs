@@ -105,7 +105,10 @@ impl Host for Source {
                 commits.push(&flight, flight.header().signer, out.wall);
             }
         }
-        let has_expired = |seq| self.writer.extent().is_some_and(|log| seq < log.oldest);
+        let has_expired = |seq| {
+            self.writer.extent().is_some_and(|log| seq < log.oldest)
+                || self.writer.lost().iter().any(|lost| lost.contains(&seq))
+        };
         tally.pump(has_expired, |seq, out| self.order.look_up(seq, out), out);
         desk.pump(|ask| commits.answer(ask, self.writer.extent()), out);
     }

@@ -173,3 +173,20 @@ async fn a_standby_with_an_old_topology_refuses_no_wait_while_the_writer_is_away
     let waited = confirmer.wait(1, &wait.timeout(Duration::from_secs(1))).await;
     assert!(matches!(waited, Err(Unconfirmed::Failed(rankcast_client::Error::Unavailable(_)))), "{waited:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standbys_answer_does_not_hide_why_the_writer_fails() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    grid.kill("source-1");
+    let waited =
+        confirmer(&grid).wait(1, &has().timeout(Duration::from_secs(2))).await.unwrap_err().to_string();
+    assert!(waited.contains("cannot reach") && waited.contains("not the stream's writer"), "{waited}");
+    eventually("both causes", || {
+        let run = grid.run("publish source-1 --standby standby-1 --timeout 2s", b"b");
+        run.err
+            .lines()
+            .last()
+            .is_some_and(|last| last.contains("cannot reach") && last.contains("is a standby"))
+    });
+}

@@ -7,6 +7,7 @@ mod clients;
 mod consumer_limits;
 mod consumers;
 mod defaults;
+mod embedded;
 mod failover;
 mod files;
 mod grid;

@@ -205,3 +205,43 @@ async fn a_bare_position_is_refused_though_the_batch_before_it_was_only_waiting_
         assert!(matches!(event.kind, Kind::State(_)), "known bug: a position beyond the head is taken");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_knows_no_recall_keeps_its_call_when_its_unread_batches_are_expired() {
+    use rankcast_client::proto::{self, event, rankcast_client::RankcastClient};
+    let grid = Grid::running();
+    grid.publish("a");
+    let starts = vec![Start::Oldest("north".into()).into()];
+    let first = proto::SubscribeRequest { starts, window_bytes: 1 << 20, ..Default::default() };
+    let mut stub = RankcastClient::new(crate::outcomes::channel(&grid, "receiver-1/api.sock").await);
+    let mut replies = stub.subscribe(tokio_stream::once(first)).await.unwrap().into_inner();
+    let mut await_batch = async |seq| {
+        let is_it =
+            |it: &proto::Event| matches!(&it.kind, Some(event::Kind::Batch(batch)) if batch.seq == seq);
+        while !timeout(PATIENCE, replies.message()).await.unwrap().unwrap().unwrap().events.iter().any(is_it)
+        {
+        }
+    };
+    await_batch(1).await;
+    eventually("the order", || {
+        grid.run("log expire north --before 2 --yes --all --wait 50s", b"").status.success()
+    });
+    grid.publish("b");
+    await_batch(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_goes_back_to_a_frozen_receiver_is_silent_when_its_lease_ends() {
+    let mut grid = Grid::running();
+    grid.kill("receiver-1");
+    let mut subscriber = from_oldest(&grid, ["receiver-1", "receiver-2"]);
+    while next(&mut subscriber).await != Kind::State(rankcast_client::State::Live) {}
+    grid.start("receiver-1");
+    sleep(Duration::from_secs(3)).await;
+    grid.kill("source-1");
+    grid.node("receiver-1").signal(Signal::STOP);
+    sleep(Duration::from_secs(4)).await;
+    // Noticing the frozen receiver would take 3 s.
+    let told = timeout(Duration::from_secs(2), next(&mut subscriber)).await;
+    assert_eq!(told, Ok(Kind::State(rankcast_client::State::Silent)));
+}

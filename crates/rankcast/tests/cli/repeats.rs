@@ -89,3 +89,15 @@ fn a_consumer_from_now_skips_nothing_though_its_receivers_file_is_damaged() {
         assert!(beginning().unwrap().ends_with(&format!("/north/{first}")), "{name}: {:?}", beginning());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_reply_to_a_repeat_that_is_left_out_reaches_a_wait_that_names_its_consumer() {
+    let grid = Grid::running();
+    grid.publish("a");
+    next_batch(&mut breakers(&grid, ["receiver-1"])).await;
+    let mut again = breakers(&grid, ["receiver-1"]);
+    next_batch(&mut again).await.set_taken(false);
+    again.reply("north", 1, "too old".into()).await.unwrap();
+    again.ack().unwrap();
+    assert_eq!(confirmer(&grid).replies(1, &took()).await.unwrap()[0].payload, "too old");
+}

@@ -32,7 +32,7 @@ use session::{Round, Session};
 
 use crate::{
     Part,
-    message::{Contents, Message, Query, Reminder, left_out},
+    message::{Contents, Message, Query, Reminder, in_doubt, left_out},
     queries::Queries,
 };
 
@@ -178,12 +178,20 @@ impl Responder {
             for (_, span) in choose(taken.spans().rev().map(|span| (span.seqs.clone(), span)), &its, turn) {
                 let mut receipt = span.receipt();
                 // A later writer could not look up a last batch that has expired.
-                let expired = receipt
-                    .runs
-                    .iter_mut()
-                    .filter(|run| run.seqs.end <= sight.log.oldest && run.seqs.end < query.anchor);
-                expired.filter(|run| run.history != 0).for_each(|run| self.received.prolong(run));
-                receipts.push((Some(if span.is_taken { name.clone() } else { left_out(name) }), receipt));
+                for run in
+                    receipt.runs.iter_mut().filter(|run| run.history != 0 && run.seqs.end < query.anchor)
+                {
+                    let last = run.seqs.end - 1;
+                    if last < sight.log.oldest || sight.log.voids.iter().any(|void| void.contains(&last)) {
+                        self.received.prolong(run);
+                    }
+                }
+                let name = match (span.is_taken, span.is_in_doubt) {
+                    (true, _) => name.clone(),
+                    (false, false) => left_out(name),
+                    (false, true) => in_doubt(name),
+                };
+                receipts.push((Some(name), receipt));
             }
         }
         Contents { receipts, ..Contents::default() }

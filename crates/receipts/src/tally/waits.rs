@@ -15,7 +15,7 @@ use rankcast_wire::{
 };
 
 use super::replies::Replies;
-use crate::message::{LEFT_OUT, Need, Reminder, left_out};
+use crate::message::{LEFT_OUT, Need, Reminder, in_doubt, left_out};
 
 /// What is kept of one receiver's receipts under one name, beside those that are waited for. A
 /// reminder brings back what is forgotten.
@@ -67,7 +67,7 @@ impl Waits {
     ) {
         // Letters bring the receivers' own receipts whatever is waited for, and do not repeat them.
         self.confirmed.entry(None).or_default();
-        for name in need.taken_by.iter().flat_map(|name| [name.clone(), left_out(name)]) {
+        for name in need.taken_by.iter().flat_map(|name| [name.clone(), left_out(name), in_doubt(name)]) {
             self.confirmed.entry(Some(name)).or_default();
         }
         let lacking = FixedBitSet::from_iter(who.iter().rev().map(|node| node.0 as usize));
@@ -226,9 +226,9 @@ fn counting<'a>(
     confirmed: &'a BTreeMap<Option<String>, Confirmed>,
     need: &Need,
 ) -> impl Iterator<Item = &'a Confirmed> + use<'a> {
-    let refusals =
-        need.taken_by.as_deref().filter(|_| need.reply).and_then(|it| confirmed.get(&Some(left_out(it))));
-    confirmed.get(&need.taken_by).into_iter().chain(refusals)
+    let replier = need.taken_by.as_deref().filter(|_| need.reply);
+    let others = [left_out, in_doubt].map(|name| confirmed.get(&Some(name(replier?))));
+    confirmed.get(&need.taken_by).into_iter().chain(others.into_iter().flatten())
 }
 
 impl Confirmed {

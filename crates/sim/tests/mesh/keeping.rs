@@ -8,9 +8,13 @@ use rankcast_wire::{
     Event, Lane, Seq,
     api::{self, Answer, Delivery, GapCause, Start},
     disk::{Op, Outcome, Request},
+    receipt::Wait,
 };
 
-use crate::rig::{Rig, payload, two_paths};
+use crate::{
+    receipts::{ask, wait_for},
+    rig::{Rig, payload, two_paths},
+};
 
 #[test]
 fn a_new_writer_needs_only_its_seats_while_the_list_of_keepers_grows() {
@@ -100,6 +104,17 @@ fn a_subscriber_gets_a_notice_for_the_one_due_batch_that_is_damaged_at_every_kee
     let Read { batches, gaps, misses } = read(rig, Start::At(1), 15);
     assert_eq!(batches, [1, 2, 3, 4, 6, 7, 8, 9, 10]);
     assert_eq!((gaps, misses), (vec![(5..6, GapCause::Expired)], vec![(5, 5)]));
+}
+
+#[test]
+fn a_receiver_with_no_subscriber_confirms_past_a_batch_that_no_keeper_has() {
+    let rig = &mut with_due_batches(|rig| rig.load(200));
+    damage_everywhere(rig, 5);
+    rig.wait(3000);
+    let wait = Wait { timeout: Duration::from_secs(20), ..wait_for(rig, 10, &["x"]) };
+    assert_eq!(ask(rig, "s", wait).0.lacking, []);
+    let lost = Wait { sent_to: Some(Default::default()), ..wait_for(rig, 5, &["x"]) };
+    assert_eq!(ask(rig, "s", lost).0.lacking, [rig.id("x")]);
 }
 
 #[test]
