@@ -6,7 +6,9 @@ Found by a tester (a model) of the clients and connectors, on real processes. 0.
 
 **Cause.** Sockets were read in any order. Between gateways, [my rule](gateway-second-gateway-reverses-commands.md) compared only the earliest that each command could have come.
 
-**Fix.** One rule at both gateways, in `precedence.rs`: a command follows another master's only if it came after that was read. The first batch of a command now dates from its reading, so no message changes.
+**Fix.** One rule at both gateways, in `precedence.rs`: a command follows another master's only if it came after that was read. The first batch's `valid_for` now shows how long ago that was, so no message changes.
+
+**What failed.** I first took that from the batch's age. A tester (a model) of the fix showed that a far gateway's ages are too high for that.
 
 **What I did not choose.** The kernel's receive times: TCP merges segments, and gives a read only the last one's.
 

@@ -208,12 +208,15 @@ impl Carrier {
     /// Queues a request, unless that takes `until` that time on [`clock::now`]. An error says why it was not sent.
     async fn send(&self, command: &Command, request: Request, until: Duration) -> Result<Receipt, String> {
         self.gone.borrow().get(&command.receiver).cloned().map_or(Ok(()), Err)?;
-        let made = if matches!(request, Request::Prepare(_)) { command.read } else { command.came };
+        let (made, valid_for) = match (&request, clock::now()) {
+            (Request::Prepare(_), now) => (now, (command.read + self.valid_for).saturating_sub(now)),
+            _ => (command.came, self.valid_for),
+        };
         let queued = async {
             let (mut publisher, mut is_new) = (self.publisher.lock().await, false);
             loop {
                 let (to, payload) = (vec![command.receiver.clone()], serde_json::json!(request).to_string());
-                match publisher.send_made_to(Some(to), payload.into(), Some(self.valid_for), made).await {
+                match publisher.send_made_to(Some(to), payload.into(), Some(valid_for), made).await {
                     // A publisher ends with its first failure.
                     Err(_) if !is_new => (*publisher, is_new) = (open(&self.sources).await?, true),
                     sent => return sent,

@@ -161,12 +161,12 @@ impl Gateway {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
             (Request::Prepare(command), None) => {
-                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, made, now + valid_for);
+                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, now + valid_for);
             }
             (Request::Commit(ticket), _) => {
                 let (is_overtaken, read) =
-                    self.tickets.command(ticket).map_or((false, now), |(command, read)| {
-                        (self.precedence.is_overtaken(command, &batch.publisher, made), read)
+                    self.tickets.command(ticket).map_or((false, now), |(command, stale_at)| {
+                        (self.precedence.is_overtaken(command, &batch.publisher, made), stale_at - valid_for)
                     });
                 let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {

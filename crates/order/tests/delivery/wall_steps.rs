@@ -143,3 +143,21 @@ fn a_command_is_fresh_just_after_all_wall_clocks_have_stepped() {
     let is_fresh = world.clients[x].batches.iter().all(|got| !got.stale);
     assert!(is_fresh, "known bug: a command from after the step is stale");
 }
+
+#[test]
+fn an_old_step_does_not_interrupt_readers_each_time_a_keeper_misses_a_poll() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    for node in ["s-k1", "s", "s-k2", "s-k3", "x"] {
+        world.run(secs(2));
+        world.step_wall(node, secs(1));
+    }
+    let recalls = Vec::from_iter((0..3).map(|_| {
+        for is_cut in [false, true] {
+            world.set_cut("s--s-k1", is_cut);
+            world.load(50, 100, secs(3));
+        }
+        world.clients[x].recalls
+    }));
+    assert_eq!(recalls[0], recalls[2]);
+}

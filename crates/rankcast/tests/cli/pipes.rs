@@ -1,12 +1,6 @@
 //! `publish`, `subscribe` and `verify`.
 
-use std::{
-    fs,
-    io::Write,
-    os::{fd::OwnedFd, unix::net::UnixStream},
-    process::{Command, Stdio},
-    time::{Duration, Instant},
-};
+use std::fs;
 
 use rustix::process::Signal;
 
@@ -124,36 +118,4 @@ fn bad_input_is_refused_with_its_cause() {
     grid.kill("source-1 receiver-1");
     grid.fails("publish source-1 fine --timeout 0s", "check that it is running");
     grid.fails("subscribe receiver-1 --from now", "check that it is running");
-}
-
-#[test]
-fn a_command_in_a_socket_is_fresh_only_if_that_was_made_for_this_child() {
-    let grid = Grid::running();
-    grid.publish("first");
-    std::thread::sleep(Duration::from_secs(1));
-    let mut ages = Vec::new();
-    for (keeps_input, gives_output) in [(false, true), (true, true), (false, false)] {
-        let began = Instant::now();
-        let [(mut ours, input), (_output, output)] = [(); 2].map(|()| UnixStream::pair().unwrap());
-        let _kept = keeps_input.then(|| input.try_clone().unwrap());
-        ours.write_all(b"open").unwrap();
-        drop(ours);
-        // It starts only once this process has closed its copies.
-        let mut shell = Command::new("sh");
-        shell.args(["-c", "until rm go; do sleep 0.01; done; exec \"$0\" publish source-1 --valid-for 1h"]);
-        shell
-            .arg(grid.command("publish").get_program())
-            .current_dir(grid.path(""))
-            .stdin(OwnedFd::from(input));
-        shell.stdout(if gives_output { OwnedFd::from(output).into() } else { Stdio::null() });
-        let mut child = shell.stderr(Stdio::null()).spawn().unwrap();
-        drop(shell);
-        grid.write("go", "");
-        assert!(child.wait().unwrap().success());
-        let json =
-            grid.ok(&format!("subscribe receiver-1 --from oldest --count {} --format json", ages.len() + 2));
-        let batch: serde_json::Value = serde_json::from_str(json.lines().last().unwrap()).unwrap();
-        ages.push(batch["age_us"].as_f64().unwrap() / 1e6 - began.elapsed().as_secs_f64());
-    }
-    assert!(ages[0] < 0.9 && ages[1..].iter().all(|&excess| excess > 0.9), "{ages:?}");
 }

@@ -3,8 +3,6 @@
 //! What lies in a pipe ages while the publisher is pushed back or fails over, and a pipe keeps no times. So a
 //! thread looks at how much has been written, and a byte counts as written at the last look that did not find it.
 
-mod socket;
-
 use std::{
     collections::VecDeque,
     fs::File,
@@ -15,6 +13,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rankcast_client::clock;
 use rustix::event::PollFlags;
 
@@ -91,10 +90,20 @@ fn earlier_looks(file: &File) -> io::Result<Vec<(u64, Duration)>> {
         let made = at(metadata.created().unwrap_or(UNIX_EPOCH));
         vec![(0, made), (rustix::io::ioctl_fionread(file)?.saturating_sub(1), at(written).max(made))]
     } else if metadata.file_type().is_socket() {
-        vec![(0, ago(socket::age(file)))]
+        vec![(0, ago(peers_age(file)))]
     } else {
         vec![(0, Duration::MAX)]
     })
+}
+
+/// A socket has no times, but is no older than the process at its other end.
+fn peers_age(socket: &File) -> Option<Duration> {
+    let peer = getsockopt(socket, PeerCredentials).ok()?.pid();
+    let stat = std::fs::read_to_string(format!("/proc/{peer}/stat")).ok()?;
+    // The start is the 22nd field, in ticks since the boot. The second is a name, which may hold anything.
+    let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
+    clock::boot_time()
+        .checked_sub(Duration::from_millis(1000 * ticks / rustix::param::clock_ticks_per_second()))
 }
 
 impl Shared {
@@ -182,11 +191,10 @@ mod tests {
     fn bytes_that_lay_in_a_socket_have_aged() {
         let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
         let reader = File::from(OwnedFd::from(reader));
-        assert!(socket::age(&reader).is_some_and(|age| age < Duration::from_secs(3600)));
+        assert!(peers_age(&reader).is_some_and(|age| age < Duration::from_secs(3600)));
         assert!(ages_before_the_start(reader, writer));
     }
 
-    /// Bytes that were put there at the writer's start leave the same state.
     #[test]
     #[should_panic(expected = "known bug: they are as old as their writer")]
     fn bytes_that_were_just_put_in_a_new_socket_are_fresh() {
