@@ -10,6 +10,8 @@ With no pause, two wall clocks that stepped together cost all earlier ages. So d
 **Fix.** Rule 7 of `order/src/heads/clock.rs`: a step is never inherited away, and one machine that has held the clock with no step is enough to vouch. A step while the process is down counts too.
 A receiver heeds a stop that the log finds later. A publisher with no source looks every 10 ms.
 
+**What a tester (a model) of that fix found.** The doubt rose and fell with who answered each poll, and every rise interrupted readers. A receiver now never lowers it, so clocks that stepped in turn interrupt them once for each at most.
+
 **Cost.** A keeper's answer to a poll has up to 33 more bytes. Once all wall clocks have stepped in turn, a receiver that starts later has no age for commands from before the first step.
 
 **Test.** In `order/tests/delivery/wall_steps.rs`, `a_pause_makes_nothing_young_once…` and `two_wall_clocks_that_step_together…` both failed without the fix. `a_step_before_the_first_reading…`, in the client's `clock.rs`, was an expected failure.
