@@ -81,14 +81,13 @@ Auditors count an unanswered request against their extra turns. A flat second fo
 ## The lab's eased liar
 
 The lab's liar had been [eased](bugs/lab-liar-hid-its-packets.md), from giving up its last 64 lies to a second of them. The harder form is a liar that hides its packets, and the hardest gives up none.
-`second-liar-at-the-full-rate-hidden` is that, and holds on 8 seeds of 8. With quarantine off the argument above applies, and it fails on 7 of 8. That is `failing/second-liar-hidden-and-unquarantined`.
+`second-liar-at-the-full-rate-hidden` is that, and holds on 8 seeds of 8. With quarantine off the argument above applies, and it fails on 7 of 8. That is [since mended](bugs/naming-second-liar-with-quarantine-off.md).
 
 ## What stays impossible
 
-- **With quarantine off,** relays mix a known liar's packets, by the operator's choice. Copying would still let errors reach receivers, so that setting could copy. It was left alone, since it is how the rate under errors is measured.
 - **A colluder below a decoder that feigns failure** can lie among its k - 1 copies, if its own feed is narrower than that. It takes three relays.
 - **Lies that nobody decodes.** Any k - 1 packets fit some batch, so their holder sees no error without the true one. Fetching true batches on the chance of a lie would take the very links that are too narrow for them.
-  To catch a run of 20 lies 99 times in 100, it would have to check 21% of all generations. No such lie is ever delivered.
+  To catch a run of 20 lies 99 times in 100, it would have to check 21% of all generations. No such lie is ever delivered. That missed [a cheaper way](bugs/naming-lies-that-nobody-decodes.md).
 - **A deadline without processor time, or with a far monitor.** An audit is work, which a host can put off for any time. A proof must cross the links to a monitor, which can be more than 5 s away.
   That crossing [has been cut](bugs/naming-proof-crosses-long-links-slowly.md) by a round trip on each link.
 

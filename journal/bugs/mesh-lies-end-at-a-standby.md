@@ -8,6 +8,6 @@ It was known, from [the design](../parked-flights.md). Release 0.4.0 named such 
 
 **Cost.** One decode for each batch at such a relay. It was not timed.
 
-**What stays.** A relay that gets too little of a generation cannot decode it: `scenarios/failing/lies-end-undecoded-in-a-relays-store.toml`.
+A relay that gets too little of a generation cannot decode it, and [refers it to a source](naming-lies-that-nobody-decodes.md).
 
 **Test.** `scenarios/brief-lies-end-at-a-standby.toml` was an expected failure.

@@ -99,15 +99,21 @@ fn judge_monitors(judge: &mut Judge, offences: &BTreeMap<&str, Offences>) {
     }
     for (&relay, offences) in offences {
         let Some(due) = offences.twentieth().map(|twentieth| twentieth + DEADLINE) else { continue };
-        let first = proved.iter().filter(|((liar, _), _)| *liar == relay).min_by_key(|&(_, at)| at);
-        let Some((&(_, prover), &at)) = first.filter(|&(_, &at)| at <= due) else { continue };
-        for monitor in suspicion::monitors_in_reach(judge, prover, at, due) {
-            if *proved.get(&(relay, monitor)).unwrap_or(&judge.records.end) > due {
-                let at = seconds(due - DEADLINE - judge.records.manifest.zero);
-                judge.fail(Rule::LateNaming, || {
-                    format!("{relay} spoiled its 20th generation at {at} s, and was not named within 5 s by {monitor}")
-                });
-            }
+        let provers = proved.iter().filter(|&(&(liar, _), &at)| liar == relay && at <= due);
+        let monitors =
+            provers.flat_map(|(&(_, prover), &at)| suspicion::monitors_in_reach(judge, prover, at, due));
+        let is_late = |monitor: &&str| *proved.get(&(relay, monitor)).unwrap_or(&judge.records.end) > due;
+        // The search takes long on a large mesh, where every node has the proof.
+        if !judge.roles.iter().any(|(node, role)| *role == Role::Monitor && is_late(node)) {
+            continue;
+        }
+        for monitor in BTreeSet::from_iter(monitors.filter(is_late)) {
+            let at = seconds(due - DEADLINE - judge.records.manifest.zero);
+            judge.fail(Rule::LateNaming, || {
+                format!(
+                    "{relay} spoiled its 20th generation at {at} s, and was not named within 5 s by {monitor}"
+                )
+            });
         }
     }
 }

@@ -26,12 +26,12 @@ pub(crate) struct Packets {
     pub trail: Bytes,
 }
 
-/// A batch that a relay has decoded for its store from packets with errors. No receiver may ever get those.
+/// A batch that a relay has decoded for its store from packets with errors, or whose packets it could not check. No receiver may ever get those.
 #[derive(Debug)]
 pub struct Corrected {
     /// The batch.
     pub batch: Generation,
-    /// The errors' rank.
+    /// The errors' rank, or 0 if none has been seen.
     pub rank: usize,
     /// The evidence that came with the packets.
     pub trail: Bytes,

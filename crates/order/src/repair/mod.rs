@@ -6,6 +6,7 @@ mod held;
 mod parcel;
 mod part;
 mod queue;
+mod referrals;
 mod rush;
 mod short;
 mod supply;

@@ -25,6 +25,9 @@ const REPORTS_IN_A_ROW: u64 = 4;
 /// node that ignores its share fills only its own links.
 const LEAST_PASSED_PER_SECOND: f64 = 1.0;
 
+/// An undeclared loss of so many in a thousand uses up a generation's spares, and so explains a feed that falls short.
+const HEAVY_LOSS: u16 = 100;
+
 /// Neighbours compare reports in this many groups, so that the few which are on their way bring no others again.
 const GROUPS: u32 = 64;
 
@@ -319,13 +322,16 @@ impl Board {
         reached
     }
 
-    /// What a charge that stands is called. Plans treat both kinds alike, so a liar gains no traffic by its choice.
-    pub fn kind_of_charge(&self, mesh: &Mesh, (link, _): Direction) -> LinkFault {
+    /// What a charge that stands is called. Plans treat all kinds alike, so a liar gains no traffic by its choice.
+    pub fn kind_of_charge(&self, mesh: &Mesh, direction @ (link, node): Direction) -> LinkFault {
+        let finding = self.findings_of(mesh, node..=node).find(|&(found, _)| found == direction);
         let mut ends = mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));
         if ends.any(|held| {
             held.findings.more.overloaded || held.findings.more.overloaded_senders.contains(&link)
         }) {
             LinkFault::Overloaded
+        } else if finding.and_then(|(_, it)| it.loss).is_some_and(|loss| loss.permille >= HEAVY_LOSS) {
+            LinkFault::Lossy
         } else {
             LinkFault::Withholding
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankcast_plan::{Conditions, Feed, Plan, Planner, Unserved};
-use rankcast_topology::{Format, Hash, Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Format, Hash, LinkId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 
 use super::{
@@ -128,7 +128,8 @@ impl Steer {
             Some((topology, planned, at)) => {
                 let worse = !conditions.down.is_subset(&planned.down)
                     || !conditions.suspect.is_subset(&planned.suspect);
-                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined);
+                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined)
+                    || !conditions.tolerated.is_subset(&planned.tolerated);
                 let is_certain = is_convicted || *topology != mesh.hash();
                 let broken = is_certain || worse && self.hurried;
                 if !is_certain {
@@ -188,8 +189,7 @@ impl Steer {
     }
 
     /// A new rota of plans, if one is due and it differs from the one in force.
-    pub fn plan(&mut self, me: &Identity, board: &Board, out: &mut Outbox) -> Option<Vec<Plan>> {
-        self.tell_unserved(me, board, out);
+    pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Vec<Plan>> {
         let (conditions, _) = self.wanted.take_if(|(_, due)| *due <= out.now)?;
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
         let planner = self.planner.get_or_insert_with(|| Planner::new(&me.mesh));
@@ -232,7 +232,14 @@ impl Steer {
         self.unserved = all.into_iter().map(dated).collect();
     }
 
-    fn tell_unserved(&mut self, me: &Identity, board: &Board, out: &mut Outbox) {
+    /// Raises the alarms that are due. `is_up` says which of this node's links work.
+    pub fn tell_unserved(
+        &mut self,
+        me: &Identity,
+        board: &Board,
+        is_up: impl Fn(LinkId) -> bool,
+        out: &mut Outbox,
+    ) {
         // A plan that is still to be made may serve them.
         if self.wanted.is_some() {
             return;
@@ -241,10 +248,15 @@ impl Steer {
             self.reminder = out.now + rankcast_wire::REMIND;
             self.unserved.values_mut().for_each(|(_, due)| _ = due.get_or_insert(out.now));
         }
+        // Neighbours hold a link down for a while after this node's restarts. Plans use it if there is no other.
+        let is_only_held_down = |&link: &LinkId| {
+            is_up(link) && self.planned.as_ref().is_some_and(|(_, it, _)| it.down.contains(&(link, me.node)))
+        };
         let due = self
             .unserved
             .values_mut()
             .filter(|(it, due)| due.is_some() && !board.is_unstarted(&me.mesh, it.receiver))
+            .filter(|(it, _)| !it.cut.iter().any(is_only_held_down))
             .filter_map(|(it, due)| due.take_if(|due| *due <= out.now).and(Some(&*it)));
         for unserved in Vec::from_iter(due).into_iter().take(20) {
             let cut: Vec<_> = unserved.cut.iter().map(|&link| me.mesh.link_name(link)).collect();
@@ -303,6 +315,8 @@ impl Steer {
         }
         if mesh.quarantine {
             conditions.quarantined = named;
+        } else if mesh.format >= Format::Five {
+            conditions.tolerated = named;
         }
         conditions
     }

@@ -106,7 +106,8 @@ impl Source {
         let mut floods = 0;
         for _ in 0..millis / STEP_MS {
             self.out.now = self.out.now + Duration::from_millis(STEP_MS);
-            if let Some(rota) = self.steer.plan(&self.me, &self.board, &mut self.out) {
+            self.steer.tell_unserved(&self.me, &self.board, |_| false, &mut self.out);
+            if let Some(rota) = self.steer.plan(&self.me, &mut self.out) {
                 (self.rota, floods) = (rota, floods + 1);
             }
         }

@@ -10,6 +10,7 @@ use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, 
 use super::{
     bulletin::Bulletin,
     changeover::{Changeover, Rota},
+    culprits::Culprits,
     plans::Plans,
 };
 use crate::{
@@ -27,6 +28,7 @@ pub struct Source {
     unsent: Vec<(Time, Flight)>,
     pub(super) order: rankcast_order::Source,
     plans: Plans,
+    culprits: Culprits,
     /// When it last had an input.
     handled: Time,
     /// The newest rota, and the epoch in which it has been signed.
@@ -46,6 +48,7 @@ impl Source {
             unsent: Vec::new(),
             order: rankcast_order::Source::new(me, stream),
             plans: Plans::new(me, stream),
+            culprits: Culprits::default(),
             handled: Time(0),
             draft: None,
             plans_signed: 0,
@@ -168,6 +171,7 @@ impl Machine for Source {
             }
             Input::Topology(mesh) => {
                 self.me.mesh = mesh.clone();
+                self.culprits = Culprits::default();
                 self.plans.set_mesh(mesh.clone(), io);
                 self.writer.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
@@ -203,6 +207,9 @@ impl Machine for Source {
             out.clock = Some(clock);
         }
         let now = io.now;
+        for referred in self.order.referred() {
+            self.culprits.stored(referred, &self.me, &mut self.plans, out);
+        }
         let standing = || {
             let writing = if self.writer.takes_batches(now) { State::Live } else { State::Behind };
             let (state, newest) =

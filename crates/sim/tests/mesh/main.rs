@@ -2,6 +2,7 @@
 
 mod addresses;
 mod ages;
+mod blame;
 mod convictions;
 mod crowds;
 mod flood;

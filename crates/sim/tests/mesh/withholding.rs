@@ -296,3 +296,24 @@ fn a_withholder_that_says_it_is_overloaded_is_still_reported_and_planned_around(
         node == "m" && matches!(event, Event::BadLink { ends, kind: LinkFault::Overloaded, .. } if *ends == ["a", "c"])
     }));
 }
+
+/// What is charged if `h` does this to a batch every so many milliseconds.
+fn charged_on_a_sparse_stream(liar: Liar, gap: u64) -> Vec<String> {
+    let (mut rig, _) = with_liar(&with_one_way_to_three_relays(), liar);
+    rig.wait(5000);
+    for _ in 0..25_000 / gap {
+        rig.offer();
+        rig.wait(gap);
+    }
+    charged(&rig)
+}
+
+#[test]
+fn no_sound_link_below_a_starved_relay_is_reported_on_a_sparse_stream() {
+    for gap in [300, 500, 1000, 2000] {
+        for liar in [dropping(1.0), delaying(0.8)] {
+            let charged = charged_on_a_sparse_stream(liar, gap);
+            assert!(charged.iter().all(|link| link == "h>r1"), "{charged:?} at {gap} ms");
+        }
+    }
+}

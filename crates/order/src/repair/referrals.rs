@@ -1,0 +1,105 @@
+//! Lies that nobody decodes. A relay with too few packets cannot see an error, but a trail and the true batch convict a liar
+//! without them. So the trails of packets that may reach no receiver go up to a source, which audits them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rankcast_topology::{Format, LinkId, Role};
+use rankcast_wire::{Budget, Generation, Outbox, Seq, Time, Topic};
+
+use super::{held::Corrected, part::MAX_TRAIL_BYTES};
+use crate::{
+    fetch::{ASK_LIFE, Fetcher, Owner},
+    message::RepairMessage,
+    routes::Routes,
+};
+
+/// The longest path that a topology may have.
+pub(super) const MOST_HOPS: u8 = 64;
+/// The bytes a second that trails may take of a link, which is about what a source audits, and their share of a capped one.
+const FLOW: (u64, f64) = (128 << 10, 0.05);
+/// What a message takes beside its trail.
+const OVERHEAD: usize = 64;
+/// The time between two audits at a source, which keeps them within 5% of a core.
+const PACE: Duration = Duration::from_millis(5);
+/// The bytes of trails that may wait from one link: two seconds' worth, so that a naming is still in time.
+const WAITING_BYTES: usize = 2 * FLOW.0 as usize;
+
+#[derive(Default)]
+pub(super) struct Referrals {
+    /// On a relay: what is left of each link's [`FLOW`].
+    room: BTreeMap<LinkId, Budget>,
+    /// On a source: each link's trails. The links take turns, so that a flood on one hides nothing on another.
+    waiting: VecDeque<(LinkId, VecDeque<(Seq, Bytes)>)>,
+    /// Until when the first trail waits for its batch to come from the keepers.
+    fetching: Option<Time>,
+    next_audit: Time,
+}
+
+impl Referrals {
+    /// Sends a trail toward the nearest source, if the link has room.
+    pub fn pass_up(&mut self, seq: Seq, trail: Bytes, hops: u8, routes: &Routes, out: &mut Outbox) {
+        let mesh = &routes.mesh;
+        if mesh.format < Format::Six || hops == 0 || trail.len() > MAX_TRAIL_BYTES || out.is_overloaded() {
+            return;
+        }
+        let near = routes.routes().into_iter().filter(|route| route.near);
+        let near =
+            near.filter(|route| mesh.nodes.get(&route.node).is_some_and(|far| far.role != Role::Keeper));
+        let Some(link) = near.min_by_key(|route| route.distance).map(|route| route.link) else { return };
+        let room = self.room.entry(link).or_insert_with(|| {
+            let capacity = mesh.links.get(&link).and_then(|it| it.seen_from(routes.node)?.0.capacity);
+            let flow = capacity.map_or(FLOW.0, |bits| (FLOW.1 * bits as f64 / 8.0) as u64).clamp(1, FLOW.0);
+            Budget::new(flow as f64, flow)
+        });
+        if room.take(out.now, (trail.len() + OVERHEAD) as u64) {
+            out.send(
+                link,
+                Topic::Repair,
+                &RepairMessage::Unchecked { seq, trail, hops: hops.min(MOST_HOPS) - 1 },
+            );
+        }
+    }
+
+    /// On a source: puts a trail in line for an audit.
+    pub fn take(&mut self, link: LinkId, seq: Seq, trail: Bytes) {
+        let at = self.waiting.iter().position(|&(from, _)| from == link).unwrap_or_else(|| {
+            self.waiting.push_back((link, VecDeque::new()));
+            self.waiting.len() - 1
+        });
+        let (_, line) = &mut self.waiting[at];
+        if line.iter().map(|(_, trail)| trail.len() + OVERHEAD).sum::<usize>() < WAITING_BYTES {
+            line.push_back((seq, trail));
+        }
+    }
+
+    /// The next trail with its batch, if an audit is due. It fetches a batch only while nobody else waits for one.
+    pub fn next(
+        &mut self,
+        stored: impl Fn(Seq) -> Option<Generation>,
+        fetcher: &mut Fetcher<Seq>,
+        out: &Outbox,
+    ) -> Option<Corrected> {
+        let &(seq, _) = self.waiting.front().filter(|_| self.next_audit <= out.now)?.1.front()?;
+        self.next_audit = out.now + PACE;
+        let batch = stored(seq);
+        if batch.is_none() && self.fetching.is_none() && fetcher.len() == 0 {
+            fetcher.want(seq, Owner::Node, *self.fetching.insert(out.now + ASK_LIFE));
+        }
+        if batch.is_none() && fetcher.wants(&seq) && self.fetching.is_some_and(|until| out.now < until) {
+            return None;
+        }
+        self.fetching = None;
+        let (link, mut line) = self.waiting.pop_front()?;
+        let (_, trail) = line.pop_front()?;
+        self.waiting.extend((!line.is_empty()).then_some((link, line)));
+        Some(Corrected { batch: batch.filter(|_| !out.is_overloaded())?, rank: 0, trail })
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.waiting.is_empty()).then_some(self.next_audit)
+    }
+}
