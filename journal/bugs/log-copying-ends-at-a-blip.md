@@ -8,6 +8,8 @@
 
 **Fix.** A keeper is `copying` for as long as it lacks a batch that has not been given up, and names the peers that hold all of those. `apply` deletes no running keeper while one that stays has no such peer among those that stay. A peer that a run has never heard may hold whatever that keeper never had.
 
-**Tests.** `a_keeper_that_loses_its_peers_while_it_copies_…`, `keepers_that_restart_before_they_have_copied_…`, and the tests in `operator/seats.rs`.
+The same tester found two more. After an order, a spare in reserve passed for one that the order had given up, since its log never enters the new era. Now it only has to be heard since. And a keeper that restarted while it copied never raised `disk_refilled`. An empty file now notes that it has yet to.
+
+**Tests.** `a_spare_that_is_heard_after_an_order_…`, `a_new_disk_is_reported_as_refilled_though_…`, `a_keeper_that_loses_its_peers_while_it_copies_…`, `keepers_that_restart_before_they_have_copied_…`, and the tests in `operator/seats.rs`.
 
 **Cost.** If the only holder is dead, `disk_refilled` and complete subscribers wait until it is deleted, or `keep_s` has passed.

@@ -8,6 +8,8 @@
 
 **Fix.** It only lets its own copies go. It moves the mark of expiry only while full disks make it run the log's clock itself.
 
-**Test.** `a_keeper_that_has_missed_a_rise_of_keep_s_expires_nothing_at_the_others`.
+A source that returned and took over had the same fault. A promise now names its keeper's version, and a writer with an earlier one expires nothing for 10 s.
+
+**Tests.** `a_keeper_that_has_missed_a_rise_of_keep_s_…` and `a_source_that_returns_without_a_rise_of_keep_s_…`.
 
 **Cost.** None.

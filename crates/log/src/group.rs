@@ -260,7 +260,7 @@ impl Group {
             | Message::Append
             | Message::Mark(..)
             | Message::Sighted(_)
-            | Message::Greeting(_)
+            | Message::Greeting(..)
             | Message::Account(_)
             | Message::AskReceipts { .. }
             | Message::KeepAlive { .. }

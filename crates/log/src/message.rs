@@ -149,8 +149,9 @@ pub enum Message {
     Endorse { ticket: u64, headers: Vec<Signed<FlightHeader>> },
     /// Source to keeper: the first so many of them, under its own key.
     Endorsed { ticket: u64, headers: Vec<Signed<FlightHeader>> },
-    /// Source to keeper, twice a second: which run it is.
-    Greeting(u64),
+    /// Source to keeper, twice a second: which run it is. Unless it writes, it adds the latest epoch that it knows to have
+    /// opened, and the number below which all were used.
+    Greeting(u64, Tail<Option<(Epoch, Seq)>>),
     /// Source to a keeper that doubts its memory.
     Account(Account),
     /// Source to keeper, as a frame: it runs and holds this epoch. Unless it is fit, it asks to be replaced.
@@ -202,6 +203,10 @@ pub struct Terms {
     pub claimant: u64,
     pub vote: Vote,
     pub oldest: Seq,
+    /// Its topology's.
+    pub version: u64,
+    /// Neither it nor its peers have reached a relay for as long as the log keeps a batch.
+    pub is_isolated: bool,
     /// The link had no time for all the receipts. See [`Message::AskReceipts`].
     pub has_more_receipts: bool,
     /// The claimant may not hear the peer that has this.
@@ -238,6 +243,12 @@ pub struct MoreNews {
     /// The part of [`Holdings::away`] for which subscribers are not to wait.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub away: Vec<Range<Seq>>,
+    /// See [`Holdings::served_from`], where that is past what has expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub served_from: Option<Seq>,
+    /// The furthest that a source's greeting says the log has reached, if this keeper's has not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witnessed: Option<(Epoch, Seq)>,
     /// How long its last or its present sync has taken, if that is over a beat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_sync: Option<Duration>,
@@ -278,6 +289,8 @@ pub struct Holdings {
     pub lacks: Vec<Range<Seq>>,
     /// The bytes that its log may take.
     pub room: u64,
+    /// Below this number, neither it nor a peer that it does not miss holds a batch or has room for one.
+    pub served_from: Seq,
     /// The peers that it has long not heard.
     pub misses: Vec<NodeId>,
     /// What it lacks, and one of those will have room for if it comes back.

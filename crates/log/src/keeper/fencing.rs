@@ -1,6 +1,6 @@
 //! Which source a keeper obeys, and what it promises.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{Epoch, Outbox, Seq, Time};
@@ -48,6 +48,8 @@ pub struct Fencing {
     grant: Option<Grant>,
     pub acquaintances: Acquaintances,
     pub detector: Detector,
+    /// What each source's last [greeting](Message::Greeting) said of the log.
+    pub witnessed: BTreeMap<NodeId, Option<(Epoch, Seq)>>,
     /// The latest that a writer has told it.
     pub stand_in: Option<StandIn>,
     /// Its answer to the last mark.
@@ -65,6 +67,7 @@ impl Fencing {
             grant: None,
             acquaintances: Acquaintances::default(),
             detector: Detector::new(now),
+            witnessed: BTreeMap::new(),
             stand_in: None,
             echo: None,
             marked: None,
@@ -213,6 +216,8 @@ impl Replica {
             oldest: self.oldest,
             has_more_receipts: (1..REMEMBERED).contains(&packed)
                 && index.receipts(upto).nth(packed).is_some(),
+            version: group.mesh.version,
+            is_isolated: self.is_isolated(group, out.now),
             committed_at_peers: self.committed_at_peers(out.now),
             bequest: self.store.bequest().cloned(),
         };

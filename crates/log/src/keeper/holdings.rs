@@ -3,6 +3,7 @@
 //! A batch is given up only on the word of every keeper and spare. One that is silent is done without once it has lost
 //! its seat and all the others miss it, except for what it was last known to hold. Subscribers wait for that if another
 //! keeper has room for it. If none has, they would lose later batches meanwhile, so they get a notice until it is back.
+//! They get that too where cuts or a missing writer keep anything from being given up.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -12,7 +13,6 @@ use rankcast_wire::{MAX_RUNS, Outbox, Seq, Time, era_start, some_runs};
 
 use super::replica::{Peer, Replica};
 use crate::{
-    epoch::era,
     group::{Group, SILENCE},
     message::Holdings,
 };
@@ -30,7 +30,11 @@ pub struct Stock {
     lost: RangeSet<Seq>,
     /// See [`crate::message::MoreNews::away`].
     away: RangeSet<Seq>,
+    /// See [`Holdings::served_from`]. This is the lowest of a majority's words.
+    served_from: Seq,
     started: Time,
+    /// Its topology's era, and since when it has had that.
+    era: Option<(u16, Time)>,
 }
 
 fn remove_all(set: &mut RangeSet<Seq>, runs: impl IntoIterator<Item = Range<Seq>>) {
@@ -43,7 +47,15 @@ fn set_of(run: Range<Seq>) -> RangeSet<Seq> {
 
 impl Stock {
     pub fn new(now: Time) -> Self {
-        Self { own: None, peers: BTreeMap::new(), lost: RangeSet::new(), away: RangeSet::new(), started: now }
+        Self {
+            own: None,
+            peers: BTreeMap::new(),
+            lost: RangeSet::new(),
+            away: RangeSet::new(),
+            served_from: 0,
+            era: None,
+            started: now,
+        }
     }
 
     pub fn hear(&mut self, peer: NodeId, floor: Seq, holdings: Option<Holdings>) {
@@ -110,9 +122,18 @@ impl Replica {
         let floors = self.floors(room, now);
         let mut awaits = RangeSet::new();
         // An order gives up the keepers that have not been heard since.
-        let is_of_era = |peer: &NodeId| {
-            self.peers.get(peer).is_some_and(|it| era(it.state.tip.epoch) >= group.stream.era)
+        let ordered = match self.stock.era {
+            Some((era, since)) => {
+                if era == group.stream.era {
+                    since
+                } else {
+                    now
+                }
+            }
+            None => self.stock.started,
         };
+        self.stock.era = Some((group.stream.era, ordered));
+        let is_of_era = |peer: &NodeId| self.peers.get(peer).is_some_and(|it| it.heard >= ordered);
         for peer in misses.iter().copied().filter(is_of_era) {
             awaits.extend(self.stock.kept_by(peer, &floors).intersection(&missing));
         }
@@ -133,7 +154,21 @@ impl Replica {
             awaits.truncate(MAX_RUNS);
         }
         let (next, lacks) = (self.store.next_held(), lacks.into_iter().take(MAX_RUNS).collect());
-        let own = Holdings { next, lacks, room, misses, awaits, away, lost: Vec::new(), wants: None };
+        let mut unserved = set_of(self.oldest..roomless);
+        for node in group.peers().filter(|peer| !misses.contains(peer)) {
+            let held = self.peers.get(&node).map(|peer| self.relied_on(node, peer, &floors, now));
+            remove_all(&mut unserved, held.unwrap_or_else(|| set_of(0..Seq::MAX)));
+        }
+        let served_from = unserved.get(&self.oldest).map_or(self.oldest, |run| run.end);
+        let words = self.heard_peers(now).filter(|peer| self.is_active(*peer, &self.peers[peer], now));
+        let lowest = words
+            .map(|peer| self.stock.holdings(peer).map_or(0, |it| it.served_from))
+            .fold(served_from, Seq::min);
+        let is_heard = |keeper| keeper == group.me || self.heard_peers(now).any(|peer| peer == keeper);
+        self.stock.served_from =
+            if self.is_wanted(group, now) && self.is_majority(group, is_heard) { lowest } else { 0 };
+        let own =
+            Holdings { next, lacks, room, served_from, misses, awaits, away, lost: Vec::new(), wants: None };
 
         if let Some(mut gone) = self.gone(missing.clone(), &own, &floors, group, now) {
             let words = self.heard_peers(now).filter_map(|peer| self.stock.holdings(peer)).chain([&own]);
@@ -164,6 +199,16 @@ impl Replica {
         theirs.chain([(self.retention.floor, room)]).collect()
     }
 
+    /// The batches for which a peer that is heard is relied on.
+    fn relied_on(&self, node: NodeId, peer: &Peer, floors: &[(Seq, u64)], now: Time) -> RangeSet<Seq> {
+        self.stock.kept_by(node, if self.is_active(node, peer, now) { &[] } else { floors })
+    }
+
+    /// The batches that have not expired, and for which its own heads tell subscribers not to wait.
+    pub fn away(&self) -> Vec<Range<Seq>> {
+        (&self.stock.away | &set_of(self.oldest..self.stock.served_from)).into_iter().take(MAX_RUNS).collect()
+    }
+
     /// The part of what is `missing` here that no keeper holds, if it can tell.
     fn gone(
         &self,
@@ -188,10 +233,7 @@ impl Replica {
             return None;
         }
         for (&&node, peer) in &heard {
-            remove_all(
-                &mut missing,
-                self.stock.kept_by(node, if self.is_active(node, peer, now) { &[] } else { floors }),
-            );
+            remove_all(&mut missing, self.relied_on(node, peer, floors, now));
         }
         remove_all(&mut missing, words().flatten().flat_map(|word| word.awaits.iter().cloned()));
         Some(missing)

@@ -75,9 +75,11 @@ impl Replica {
         let retention = Retention::new(oldest, loaded.index.base().next, now);
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
+        let mut tenure = Tenure::new(sound.then_some(run.disk), &mut rng, out);
+        tenure.is_refilling |= loaded.has_refill_note;
         Self {
             store: Store::new(label, loaded),
-            tenure: Tenure::new(sound.then_some(run.disk), &mut rng, out),
+            tenure,
             fencing: Fencing::new(fence, now),
             telling: Telling::default(),
             rng,
@@ -140,7 +142,8 @@ impl Replica {
                 self.append(from, rest, group, out);
             }
             Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
-            Message::Greeting(run) => {
+            Message::Greeting(run, witnessed) => {
+                self.fencing.witnessed.insert(from, witnessed.0);
                 self.fencing.acquaintances.greet(from, run, out.now);
                 self.fencing.detector.greet(from, group, out.now);
             }

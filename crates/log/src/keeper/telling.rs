@@ -7,7 +7,7 @@ use rankcast_wire::{Outbox, Seq, Time, some_runs};
 
 use super::replica::Replica;
 use crate::{
-    group::{BEAT, Group, SILENCE},
+    group::{BEAT, Group},
     message::{Gossip, Holdings, Message, MoreNews, News, Report, Serial, State},
 };
 
@@ -82,13 +82,14 @@ impl Replica {
         let report = self.next_report(group, out);
         let mut news = self.news(&group.members, group, out.now);
         news.invites = self.fencing.detector.invites(to, out.now);
-        news.has_relay |=
-            self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
+        news.has_relay = self.has_relay(group, out.now);
         let slow_sync = Some(BEAT * self.store.sync_beats()).filter(|&time| time > BEAT);
         let copying = self.copying(group, out.now);
         // A source that is not heard here could not take its stream back, and would only depose the writer.
         let stand_in =
             self.fencing.stand_in.filter(|it| it.home != to || self.fencing.detector.hears(to, out.now));
+        let others = group.stream.sources.iter().filter(|&&source| source != to);
+        let witnessed = others.filter_map(|source| *self.fencing.witnessed.get(source)?).max();
         group.send(
             to,
             &Message::Report(
@@ -98,6 +99,13 @@ impl Replica {
                     stand_in,
                     lost: some_runs(&self.stock.lost(), out.now),
                     away: self.stock.away(),
+                    served_from: self
+                        .stock
+                        .own
+                        .as_ref()
+                        .map(|own| own.served_from)
+                        .filter(|&from| from > self.oldest),
+                    witnessed: witnessed.filter(|&(_, next)| next > self.store.index().at(self.commit).1),
                     slow_sync,
                     copying,
                 }),

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, Role};
 use rankcast_wire::{
     Outbox, Time,
     charter::{Mandate, Roll, Run, Vote},
@@ -42,14 +42,16 @@ pub struct Tenure {
     pub run: Run,
     pub doubt: Option<Doubt>,
     standing: Standing,
-    /// Its disk id is new, and it has yet to count.
-    is_refilling: bool,
+    /// Its disk is new, and this run has yet to count.
+    pub is_refilling: bool,
     /// It counts on a new disk, and operators have yet to hear that it has copied all.
     is_refill_untold: bool,
     /// When it last heard a writer or a majority.
     in_touch: Time,
     /// That was so long ago, at its last review, that it may have lost its seat unawares.
     is_cut_off: bool,
+    /// When it or a peer last had a link to a relay, or else when it started.
+    linked_at: Time,
     /// What it had heard at its last review.
     pub roll: Arc<Roll>,
 }
@@ -71,6 +73,7 @@ impl Tenure {
             is_refill_untold: false,
             in_touch: out.now,
             is_cut_off: false,
+            linked_at: out.now,
             roll: Arc::default(),
         }
     }
@@ -167,6 +170,9 @@ impl Replica {
             self.tenure.in_touch = out.now;
         }
         self.tenure.is_cut_off = out.now.since(self.tenure.in_touch) >= CUT_OFF;
+        if self.has_relay(group, out.now) {
+            self.tenure.linked_at = out.now;
+        }
         let votes = self.votes(group, out.now);
         self.tenure.roll = group.roll(&votes).into();
         let is_needed = match self.tenure.roll.decide(&votes) {
@@ -185,6 +191,17 @@ impl Replica {
             (false, Standing::Backed) if !is_needed => self.stand(Standing::Outside(out.now), group, out),
             _ => {}
         }
+    }
+
+    /// Whether it or a peer that it hears has a link to a relay.
+    pub fn has_relay(&self, group: &Group, now: Time) -> bool {
+        group.has_relay() || self.peers.values().any(|peer| peer.has_relay && now.since(peer.heard) < SILENCE)
+    }
+
+    /// Whether it should have one, and has had none for as long as the log keeps a batch.
+    pub fn is_isolated(&self, group: &Group, now: Time) -> bool {
+        now.since(self.tenure.linked_at) > group.mesh.keep(group.id)
+            && group.mesh.neighbours(group.me).iter().any(|far| far.role == Role::Relay)
     }
 
     /// Whether a peer knows more to be committed than this keeper has synced.
@@ -207,8 +224,10 @@ impl Replica {
         let index = self.store.index();
         let is_founder =
             index.charter(0).or(index.charter(1)).is_some_and(|it| it.seats.holds(group.me, self.tenure.run));
-        self.tenure.is_refill_untold |=
-            std::mem::take(&mut self.tenure.is_refilling) && index.tip().index > 1 && !is_founder;
+        if std::mem::take(&mut self.tenure.is_refilling) && index.tip().index > 1 && !is_founder {
+            self.tenure.is_refill_untold = true;
+            self.store.note_refill(true, out);
+        }
         self.tell_of_refill(group, out);
         // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
         self.retention.forget_soon(self.oldest, out.now);
@@ -218,6 +237,7 @@ impl Replica {
     pub fn tell_of_refill(&mut self, group: &mut Group, out: &mut Outbox) {
         if self.tenure.is_refill_untold && self.copying(group, out.now).is_none() {
             self.tenure.is_refill_untold = false;
+            self.store.note_refill(false, out);
             let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);
         }

@@ -85,6 +85,15 @@ impl Store {
         out.disk(token::COPY, Op::Replace { file: span.file(self.label), bytes });
     }
 
+    /// Makes or removes the [note](super::Label::refill_note) that it is being refilled.
+    pub fn note_refill(&self, is_under_way: bool, out: &mut Outbox) {
+        let file = self.label.refill_note();
+        out.disk(
+            token::STRANDED,
+            if is_under_way { Op::Replace { file, bytes: Bytes::new() } } else { Op::Remove { file } },
+        );
+    }
+
     /// Takes in a copy that has been saved.
     pub fn add_copy(&mut self, span: Span) {
         self.note_reading(span.seqs.clone(), Reading::Sound);

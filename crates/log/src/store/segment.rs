@@ -63,6 +63,11 @@ impl Label {
         format!("kept-{}-", self.stream.0)
     }
 
+    /// The empty file that says that a new disk has yet to be reported as refilled.
+    pub fn refill_note(&self) -> String {
+        format!("{}refilling", self.patch_prefix())
+    }
+
     /// A segment's file name.
     pub fn file(&self, segment: u64) -> String {
         format!("{}{segment:012}", self.prefix())

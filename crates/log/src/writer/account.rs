@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, Tail};
 use rankcast_wire::{Epoch, Outbox, Time, charter::Roll};
 
 use super::Writer;
@@ -40,7 +40,8 @@ impl Writer {
         self.accounts.woke = self.awake_since(out.now);
         if out.now >= self.accounts.next_greeting {
             self.accounts.next_greeting = out.now + SILENCE / 2;
-            self.group.peers().for_each(|keeper| self.group.send(keeper, &Message::Greeting(self.run), out));
+            let greeting = Message::Greeting(self.run, Tail(self.lead().is_none().then(|| self.used())));
+            self.group.peers().for_each(|keeper| self.group.send(keeper, &greeting, out));
         }
     }
 

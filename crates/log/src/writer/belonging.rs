@@ -1,10 +1,15 @@
 //! Whether the rest of the mesh still takes this source for one of its own. A source that has been replaced hears no more
 //! versions, and with its old keepers it would go on acknowledging batches that nobody gets.
 
+use std::time::Duration;
+
 use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
-use crate::group::SILENCE;
+use crate::{group::SILENCE, message::Terms};
+
+/// A keeper's version reaches its source well within this time, unless they have forked.
+const SPREAD_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Belonging {
@@ -16,6 +21,11 @@ pub struct Belonging {
     least_version: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
+    /// Whether that was so in this run, and whether the keepers had long had none when they promised its epoch.
+    has_been_linked: bool,
+    are_keepers_isolated: bool,
+    /// The latest version that those had, and until when it waits for that.
+    promised_under: (u64, Time),
     /// Since when it has had none itself.
     unlinked: Option<Time>,
 }
@@ -23,6 +33,11 @@ pub struct Belonging {
 impl Belonging {
     pub fn note_least_version(&mut self, version: u64) {
         self.least_version = self.least_version.max(version);
+    }
+
+    pub fn note_promises<'a>(&mut self, mut all: impl Iterator<Item = &'a Terms> + Clone, now: Time) {
+        self.promised_under = (all.clone().map(|terms| terms.version).max().unwrap_or(0), now + SPREAD_TIME);
+        self.are_keepers_isolated = all.any(|terms| terms.is_isolated);
     }
 
     pub fn note_own_relay(&mut self, is_linked: bool, now: Time) {
@@ -36,6 +51,7 @@ impl Belonging {
     }
 
     pub fn note_relay(&mut self, is_linked: bool, now: Time) {
+        self.has_been_linked |= is_linked;
         if is_linked || self.linked_at.is_none() {
             self.linked_at = Some(now);
         }
@@ -82,6 +98,14 @@ impl Writer {
         })
     }
 
+    /// Expires nothing while a later version, which may keep batches for longer, is on its way from the keepers.
+    pub(super) fn advance_expiry(&mut self, now: Time) {
+        let (version, until) = self.belonging.promised_under;
+        if version <= self.group.mesh.version || until <= now {
+            self.expiry.advance(&self.group, now);
+        }
+    }
+
     /// Its topology's version, once it has committed all that was numbered under earlier ones.
     pub(super) fn committed_version(&self) -> Option<u64> {
         let lead = self.lead()?;
@@ -92,7 +116,8 @@ impl Writer {
     /// Why it takes no batch, if no relay has been in reach for as long as the log keeps one. No dismissal may reach it either.
     pub(super) fn isolation(&self, now: Time) -> Option<String> {
         let keep = self.group.mesh.keep(self.group.id);
-        self.belonging.linked_at.filter(|&at| now.since(at) > keep).map(|_| {
+        let Belonging { linked_at, has_been_linked, are_keepers_isolated, .. } = self.belonging;
+        ((are_keepers_isolated && !has_been_linked) || linked_at.is_some_and(|at| now.since(at) > keep)).then(|| {
             format!(
                 "neither this source nor its keepers have reached a relay for {} s, so nobody would get the batch. Mend \
                  their links, or switch them off if they have been replaced",

@@ -108,6 +108,13 @@ impl Writer {
         }
     }
 
+    /// Takes the same from another source, by way of a keeper. That one may only have heard this run's own heartbeats.
+    pub(super) fn hear_of_standby(&mut self, epoch: Epoch, next: Seq, now: Time) {
+        if epoch != self.candidacy.claimed {
+            self.candidacy.witnessed.raise(epoch, next, now);
+        }
+    }
+
     /// Takes the same under a revoked key. A thief must not stop a stream that runs, so it counts only until the first batch
     /// of an epoch that was opened on disks that may have been put back. An order ends it for good.
     pub fn hearsay(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
@@ -388,6 +395,7 @@ impl Writer {
         if bequest.as_ref().is_some_and(|left| left.epoch > self.candidacy.opened) {
             self.expiry.forget_mark();
         }
+        self.belonging.note_promises(promises.values().map(|promise| &*promise.terms), out.now);
         promises.values().for_each(|promise| self.expiry.inherit(promise.terms.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
@@ -416,7 +424,7 @@ impl Writer {
         {
             self.expiry.resume(ages, next, out.now);
             // It may not live to its next beat.
-            self.expiry.advance(&self.group, out.now);
+            self.advance_expiry(out.now);
             let charged = ledger.voids.last().map_or(charged, |void| void.end.max(charged));
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }

@@ -128,10 +128,18 @@ impl Reports {
             .collect()
     }
 
-    /// See [`MoreNews::away`].
-    pub fn away(&self, now: Time) -> Vec<Range<Seq>> {
-        let told = self.recent(now).filter_map(|(keeper, _)| self.more.get(&keeper)).flat_map(|it| &it.away);
-        RangeSet::from_iter(told.filter(|run| !run.is_empty()).cloned()).into_iter().take(MAX_RUNS).collect()
+    /// See [`MoreNews::away`]. To that it adds what no keeper which is heard can serve, if those are a majority.
+    pub fn away(&self, oldest: Seq, group: &Group, now: Time) -> Vec<Range<Seq>> {
+        let told = || {
+            self.recent(now)
+                .filter(|(_, heard)| !heard.report.cannot_serve)
+                .filter_map(|(keeper, _)| Some((keeper, self.more.get(&keeper)?)))
+        };
+        let served_from = told().map(|(_, it)| it.served_from).min().flatten();
+        let served_from =
+            served_from.filter(|_| self.majority(group).passes(|keeper| told().any(|it| it.0 == keeper)));
+        let runs = told().flat_map(|(_, it)| it.away.clone()).chain(served_from.map(|from| oldest..from));
+        RangeSet::from_iter(runs.filter(|run| !run.is_empty())).into_iter().take(MAX_RUNS).collect()
     }
 
     pub fn stand_in(&self, keeper: NodeId) -> Option<StandIn> {

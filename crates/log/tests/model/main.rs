@@ -56,14 +56,19 @@ const PLAIN: Scope = Scope {
     takeovers: false,
     snapshots: false,
     deletes: false,
-    protocol: Protocol { without: None, marks: false },
+    protocol: Protocol { without: None, marks: false, listed: 3 },
     after: &[],
 };
+
+/// Five keepers are listed, and three have seats.
+const FIVE: Scope = Scope { keepers: 5, protocol: Protocol { listed: 5, ..PLAIN.protocol }, ..PLAIN };
 
 impl Scope {
     /// The sets of keepers that a charter or an order may seat.
     fn masks(&self) -> impl Iterator<Item = u8> {
-        (0u8..1 << self.keepers).filter(|mask| (2..=self.seats.max(3) as u32).contains(&mask.count_ones()))
+        (0u8..1 << self.keepers).filter(|mask| {
+            (self.protocol.listed / 2 + 1..=self.protocol.listed).contains(&(mask.count_ones() as u8))
+        })
     }
 
     fn source_steps(&self, state: &State, s: usize, steps: &mut Vec<Step>) {
@@ -133,12 +138,12 @@ impl Model for Scope {
             (vec![Keeper::default(); self.keepers], vec![Source::default(); self.sources]);
         let mut state = State { keepers, sources, ..State::default() };
         if self.seats > 0 {
-            let seats = Seats(std::array::from_fn(|k| (k < self.seats).then(Run::default)));
+            let seats = Seats::by_majority(std::array::from_fn(|k| (k < self.seats).then(Run::default)));
             let entry = Entry { epoch: 1, by: 0, charter: Charter { seats, leaving: None } };
             let disk = Disk { fence: 1, log: Log(vec![entry]), marked: self.protocol.marks.into() };
             state.keepers[..self.seats].iter_mut().for_each(|keeper| keeper.disk = disk.clone());
             let lead = Lead { log: Log(vec![entry; 2]), opening: 1, committed: 1, ..Lead::default() };
-            let roll = Roll { charter: entry.charter, runs: seats.0, ..Roll::default() };
+            let roll = Roll { charter: entry.charter, runs: seats.runs, ..Roll::default() };
             state.sources[0] = Source { epoch: 1, roll, role: Role::Leading(lead), takeover: None };
             state.committed[0] = disk.log;
         }
@@ -258,7 +263,7 @@ fn a_deleted_keeper_counts_as_a_lost_disk() {
 
 #[test]
 fn an_acknowledged_entry_can_be_served_only_thanks_to_marks() {
-    let protocol = Protocol { without: None, marks: true };
+    let protocol = Protocol { marks: true, ..PLAIN.protocol };
     needs(Scope { restarts: 1, protocol, ..PLAIN }, Promise::Served, &[Rule::Marks]);
 }
 
@@ -271,6 +276,32 @@ fn a_restarted_keeper_is_seated_or_unseated_safely() {
 fn seats_move_only_by_settled_joint_charters() {
     let rules = [Rule::Joint, Rule::Settled, Rule::BestCharter];
     needs(Scope { keepers: 4, changes: 1, ..PLAIN }, Promise::OneContent, &rules);
+}
+
+#[test]
+fn a_spare_has_no_vote() {
+    needs(Scope { keepers: 4, ..PLAIN }, Promise::OneContent, &[Rule::OnlySeats]);
+}
+
+#[test]
+fn three_keepers_grow_to_five_only_if_the_quorum_grows_with_the_seats() {
+    needs(Scope { changes: 1, ..FIVE }, Promise::OneContent, &[Rule::NeedGrows, Rule::Joint]);
+}
+
+#[test]
+fn five_keepers_shrink_to_three_only_by_a_joint_charter() {
+    needs(Scope { keepers: 5, seats: 5, changes: 1, ..PLAIN }, Promise::OneContent, &[Rule::Joint]);
+}
+
+#[test]
+fn an_order_that_names_a_spare_keeps_what_the_other_keepers_that_it_names_have() {
+    needs(Scope { keepers: 4, orders: 1, ..PLAIN }, Promise::Kept, &[Rule::AllNamed]);
+}
+
+#[test]
+fn an_order_that_names_three_of_five_keepers_needs_all_three_for_a_commit() {
+    const AFTER: &[Step] = &[Step::Order { mask: 0b11100 }];
+    needs(Scope { seats: 5, orders: 1, after: AFTER, ..FIVE }, Promise::Copies, &[Rule::ListedMajority]);
 }
 
 #[test]
@@ -317,7 +348,8 @@ fn every_promise_holds_in_wider_scopes() {
         Scope { restarts: 2, changes: 1, deletes: true, ..PLAIN },
         Scope { sources: 3, restarts: 1, orders: 1, ..PLAIN },
         Scope { sources: 3, restarts: 1, takeovers: true, ..PLAIN },
-        Scope { keepers: 5, seats: 5, restarts: 2, ..PLAIN },
+        Scope { seats: 5, restarts: 2, ..FIVE },
+        Scope { restarts: 1, changes: 1, ..FIVE },
         Scope { restarts: 2, changes: 1, polls: true, ..PLAIN },
         Scope { restarts: 2, changes: 1, snapshots: true, ..PLAIN },
     ] {

@@ -4,7 +4,7 @@ use std::array::from_fn;
 
 use crate::state::{
     Charter, Disk, ERA, Each, Entry, Keeper, Lead, Log, Loss, Promise, Role, Roll, Run, Seats, Snapshot,
-    Source, State, Takeover,
+    Source, State, Takeover, count,
 };
 
 /// A part of the protocol that a search can leave out.
@@ -12,6 +12,12 @@ use crate::state::{
 pub enum Rule {
     /// R1: a joint charter needs a quorum of each list.
     Joint,
+    /// R3: a spare, or a keeper that is only listed, has no vote.
+    OnlySeats,
+    /// Joiners raise `need` as they get seats.
+    NeedGrows,
+    /// An era needs a majority of the listed keepers, however few its order names.
+    ListedMajority,
     /// R2, R3: a seat votes only in its seated run.
     SeatedRuns,
     /// R4a: when every seat answers, fewer than `need` may have another disk.
@@ -129,6 +135,8 @@ pub struct Protocol {
     pub without: Option<Rule>,
     /// Whether marks are part of the search. They multiply its states, and bear on no other promise.
     pub marks: bool,
+    /// How many keepers the topology lists.
+    pub listed: u8,
 }
 
 fn runs_of<T>(said: &Each<(Run, T)>) -> Each<Run> {
@@ -159,15 +167,21 @@ impl Protocol {
 
     /// R3 and R4.
     fn is_quorum_of(&self, seats: &Seats, roll: &Roll, said: &Each<Run>) -> bool {
-        let answers = || (0..said.len()).filter_map(|k| Some((k, seats.0[k]?, said[k]?)));
+        let answers = || (0..said.len()).filter_map(|k| Some((k, seats.runs[k]?, said[k]?)));
         let is_seated =
             |seat: Run, run: Run| seat.disk == run.disk && self.meets(Rule::SeatedRuns, seat == run);
-        let deleted =
-            (0..said.len()).filter(|&k| seats.0[k].is_some() && roll.deleted[k] && said[k].is_none()).count();
+        let deleted = (0..said.len())
+            .filter(|&k| seats.runs[k].is_some() && roll.deleted[k] && said[k].is_none())
+            .count();
         let new_disks = answers().filter(|(_, seat, run)| seat.disk != run.disk).count()
             + if self.without == Some(Rule::DeletedAreLost) { 0 } else { deleted };
-        answers().filter(|&(_, seat, run)| is_seated(seat, run)).count() >= seats.need()
-            || (answers().count() + deleted == seats.0.iter().flatten().count()
+        let spares = if self.without == Some(Rule::OnlySeats) {
+            usize::from(count(said)) - answers().count()
+        } else {
+            0
+        };
+        answers().filter(|&(_, seat, run)| is_seated(seat, run)).count() + spares >= seats.need()
+            || (answers().count() + deleted == seats.runs.iter().flatten().count()
                 && answers().count() >= seats.need()
                 && self.meets(Rule::FewNewDisks, new_disks < seats.need())
                 && self.meets(Rule::RollOfRuns, answers().all(|(k, _, run)| roll.runs[k] == Some(run)))
@@ -224,10 +238,17 @@ impl Protocol {
                 Role::Leading(_) => self.commit(&mut state, s)?,
             },
             Step::Change { s, mask } => {
-                let seats = Seats(present_runs(before, mask));
+                let runs = present_runs(before, mask);
                 state.changes += 1;
                 self.amend(&mut state, s, |now| {
-                    (now.leaving.is_none() && now.seats != seats)
+                    let kept = now.seats.need.min(self.listed / 2 + 1);
+                    let need = if self.without == Some(Rule::NeedGrows) {
+                        kept
+                    } else {
+                        kept.max(count(&runs) / 2 + 1)
+                    };
+                    let seats = Seats { runs, need };
+                    (now.leaving.is_none() && now.seats != seats && count(&runs) >= need)
                         .then_some(Charter { seats, leaving: Some(now.seats) })
                 })?;
             }
@@ -246,9 +267,11 @@ impl Protocol {
                 is_within_the_fault_model(&state).then_some(())?;
             }
             Step::Order { mask } => {
-                let (seats, committed) =
-                    (Seats(present_runs(before, mask)), &before.committed[before.orders.len()].0);
-                let named = before.keepers.iter().zip(seats.0).filter(|(_, seat)| seat.is_some());
+                let (seats, committed) = (
+                    Seats::by_majority(present_runs(before, mask)),
+                    &before.committed[before.orders.len()].0,
+                );
+                let named = before.keepers.iter().zip(seats.runs).filter(|(_, seat)| seat.is_some());
                 let held = named
                     .map(|(it, _)| it.disk.log.0.iter().zip(committed).take_while(|(a, b)| a == b).count());
                 state.orders.push((seats, Log(committed[..held.max()?].to_vec())));
@@ -314,18 +337,23 @@ impl Protocol {
                 self.is_quorum(&judge, roll, &said).then_some(charter)?
             }
             None => {
-                let first: Seats = Seats(from_fn(|k| roll.runs[k].filter(|_| k < 3)));
+                let first = Seats::by_majority(from_fn(|k| roll.runs[k].filter(|_| k < 3)));
                 let (named, rule) = if era == 0 {
                     (first, Rule::AllEmpty)
                 } else {
                     (state.orders[era - 1].0, Rule::AllNamed)
                 };
-                let agrees =
-                    |k: usize, run: &Run| era == 0 || self.meets(Rule::NamedRuns, named.0[k] == Some(*run));
-                let heard: Each<Run> = from_fn(|k| named.0[k].and(said[k]).filter(|run| agrees(k, run)));
-                let (count, all) = (heard.iter().flatten().count(), named.0.iter().flatten().count());
-                (count >= named.need() && self.meets(rule, count == all)).then_some(())?;
-                Charter { seats: Seats(from_fn(|k| heard[k].or(named.0[k]))), leaving: None }
+                let agrees = |k: usize, run: &Run| {
+                    era == 0 || self.meets(Rule::NamedRuns, named.runs[k] == Some(*run))
+                };
+                let heard: Each<Run> = from_fn(|k| named.runs[k].and(said[k]).filter(|run| agrees(k, run)));
+                let all = count(&named.runs);
+                (count(&heard) >= named.need && self.meets(rule, count(&heard) == all)).then_some(())?;
+                let of = if self.without == Some(Rule::ListedMajority) { all } else { all.max(self.listed) };
+                Charter {
+                    seats: Seats { runs: from_fn(|k| heard[k].or(named.runs[k])), need: of / 2 + 1 },
+                    leaving: None,
+                }
             }
         };
         log.0.push(Entry { epoch: *epoch, by: s as u8, charter });
@@ -351,6 +379,10 @@ impl Protocol {
         if !sent.starts_with(&known.0) && !known.0.starts_with(sent) {
             state.broken = Some(Promise::OneContent);
         }
+        let holders = lead.acks.map(|ack| ack.filter(|it| it.1 >= sent.len()));
+        if *epoch >= ERA && count(&holders) <= self.listed / 2 {
+            state.broken = Some(Promise::Copies);
+        }
         let is_news = sent.len() > known.0.len();
         let overridden = known.0.last().filter(|_| is_news).map(|entry| usize::from(entry.by));
         known.take(sent);
@@ -362,7 +394,7 @@ impl Protocol {
         }
         // Keepers that a committed charter seats have made up for what they lost.
         if charter.leaving.is_none() && sent.last().is_some_and(|entry| entry.charter == charter) {
-            let seated = state.keepers.iter_mut().zip(charter.seats.0);
+            let seated = state.keepers.iter_mut().zip(charter.seats.runs);
             let whole =
                 seated.filter(|(keeper, seat)| *seat == Some(keeper.run) && keeper.snapshot.is_none());
             whole.for_each(|(keeper, _)| keeper.loss = Loss::Nothing);

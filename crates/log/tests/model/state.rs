@@ -17,11 +17,22 @@ pub struct Run {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Seats(pub Each<Run>);
+pub struct Seats {
+    pub runs: Each<Run>,
+    pub need: u8,
+}
+
+pub fn count<T>(each: &Each<T>) -> u8 {
+    each.iter().flatten().count() as u8
+}
 
 impl Seats {
+    pub fn by_majority(runs: Each<Run>) -> Self {
+        Self { runs, need: count(&runs) / 2 + 1 }
+    }
+
     pub fn need(&self) -> usize {
-        self.0.iter().flatten().count() / 2 + 1
+        self.need.into()
     }
 }
 
@@ -173,6 +184,8 @@ pub enum Promise {
     OneContent,
     /// A quorum of keepers can serve an acknowledged entry with no source.
     Served,
+    /// After an order, a majority of the listed keepers hold each committed entry.
+    Copies,
     /// An order keeps every committed entry that a keeper which it names has.
     Kept,
     /// A poll that succeeds shows all that had been committed before it.
@@ -198,9 +211,11 @@ impl State {
     /// All that concerns one keeper.
     fn column(&self, k: usize) -> u64 {
         let to = &mut DefaultHasher::new();
-        let seat = |charter: &Charter| (charter.seats.0[k], charter.leaving.map(|seats| seats.0[k]));
+        let seat = |charter: &Charter| {
+            [Some(charter.seats), charter.leaving].map(|it| it.map(|it| (it.runs[k], it.need)))
+        };
         self.keepers[k].hash(to);
-        self.orders.iter().for_each(|(seats, held)| (seats.0[k], held).hash(to));
+        self.orders.iter().for_each(|(seats, held)| (seats.runs[k], held).hash(to));
         for Source { roll, role, .. } in &self.sources {
             (roll.runs[k], roll.deleted[k], seat(&roll.charter)).hash(to);
             match role {

@@ -574,3 +574,73 @@ fn a_keeper_that_has_missed_a_rise_of_keep_s_expires_nothing_at_the_others() {
     world.spread_mesh(KEEPER);
     check_keep_all(world, load);
 }
+
+#[test]
+fn subscribers_are_told_what_no_keeper_in_reach_has_room_for_though_nothing_can_be_given_up() {
+    let [a, b, c] = KEEPERS;
+    for (dead, cut) in [(&[][..], &[(c, a), (c, b)][..]), (&[c], &[(a, b)]), (&[SOURCE, c], &[])] {
+        let (world, load) = (&mut keeping(9, 600, Some(3)), &mut Load::new());
+        if cut.is_empty() {
+            [a, b].into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(3_000_000));
+        }
+        load.run(40_000, world);
+        dead.iter().for_each(|&host| world.kill(host));
+        world.cut.extend(cut.iter().flat_map(|&(one, other)| [(one, other), (other, one)]));
+        load.run(15_000, world);
+        let away = world.writer(SOURCE).map_or_else(|| given_up(world), |writer| writer.away(world.now));
+        assert_eq!(away.first().map(|run| run.start), Some(oldest(world)), "{dead:?}, {cut:?}");
+        let running = Vec::from_iter(KEEPERS.into_iter().filter(|host| !dead.contains(host)));
+        // Keepers that started at their bound would let more go.
+        world.sign(|topology| topology.extensions.keeping.clear());
+        running.iter().for_each(|&host| {
+            (world.hosts[host].disk.capacity, world.hosts[host].mesh) = (None, world.mesh.clone())
+        });
+        assert!(running.into_iter().any(|host| Survivor::of(world, host).serves(away[0].end)));
+    }
+}
+
+#[test]
+fn subscribers_get_no_notice_for_what_a_keeper_holds_that_only_the_writer_hears() {
+    let (world, load) = &mut with_one_holder();
+    world.cut.extend([KEEPER, KEEPER + 1].into_iter().flat_map(|it| [(it, KEEPER + 2), (KEEPER + 2, it)]));
+    load.run(12_000, world);
+    assert_eq!(world.writer(SOURCE).unwrap().away(world.now), []);
+}
+
+#[test]
+fn a_spare_that_is_heard_after_an_order_is_still_waited_for() {
+    let (holder, (world, load)) = (KEEPER + 2, &mut with_one_holder());
+    world.relist(&[KEEPER, KEEPER + 1, KEEPER + 3]);
+    (world.hosts[KEEPER + 3].mesh, world.hosts[KEEPER + 3].disk.capacity) =
+        (world.mesh.clone(), Some(3_000_000));
+    world.start(KEEPER + 3);
+    load.run(4000, world);
+    world.order(|stream| stream.era += 1);
+    load.run(2000, world);
+    split(world, &[holder]);
+    load.run(12_000, world);
+    assert_eq!(oldest(world), 1);
+}
+
+#[test]
+fn a_new_disk_is_reported_as_refilled_though_its_keeper_restarts_while_it_copies() {
+    let (world, load) = &mut with_a_keeper_that_copies();
+    load.run(20, world);
+    assert!(!world.alarmed(KEEPER, "disk_refilled"));
+    restart(world, &[KEEPER]);
+    check_keep_all(world, load);
+    assert!(world.alarmed(KEEPER, "disk_refilled"));
+}
+
+#[test]
+fn a_source_that_returns_without_a_rise_of_keep_s_expires_nothing_before_it_has_that_version() {
+    let (world, load) = (&mut keeping(1, 0, None), &mut Load::new());
+    world.sign(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(600));
+    KEEPERS.into_iter().chain([SOURCE]).for_each(|host| world.spread_mesh(host));
+    load.run(12_000, world);
+    world.call(STANDBY, |ticket| Request::Takeover { ticket });
+    world.run(ms(500));
+    world.spread_mesh(STANDBY);
+    world.run(ms(15_000));
+    assert_eq!(oldest(world), 1);
+}

@@ -47,6 +47,18 @@ fn stops_without_relays(is_cut: bool, within: std::time::Duration) {
 }
 
 #[test]
+fn a_restart_does_not_reopen_a_writer_whose_keepers_have_long_had_no_relay() {
+    let (world, _) = &mut busy(3);
+    world.order(|stream| stream.sources.truncate(1));
+    world.keepers().into_iter().chain([SOURCE]).for_each(|host| world.set_relay(host, false));
+    world.run(2 * RETENTION);
+    world.kill(SOURCE);
+    world.start(SOURCE);
+    world.set_relay(SOURCE, false);
+    assert!(refusal(world).contains("reached a relay"));
+}
+
+#[test]
 fn a_dismissed_writer_takes_no_batch_until_it_has_the_version_that_dismissed_it() {
     let (world, load) = &mut busy(3);
     world.order(|stream| stream.sources.truncate(1));

@@ -143,7 +143,8 @@ pub fn check_converged_but_for(world: &mut World, writer: usize, lost: &[Range<S
     let extent = world.extent(writer).expect("there is a writer");
     assert_eq!(world.writer(writer).map(Writer::lost).unwrap_or_default(), lost, "batches are given up");
     for host in world.keepers() {
-        assert!(world.keeper(host).is_some_and(Keeper::counts), "keeper {host} does not count");
+        let alarm = world.alarms.iter().rfind(|alarm| alarm.0 == host);
+        assert!(world.keeper(host).is_some_and(Keeper::counts), "keeper {host} does not count: {alarm:?}");
         let theirs = world.extent(host).unwrap();
         assert_eq!((theirs.next, &theirs.voids), (extent.next, &extent.voids), "keeper {host} differs");
         let (mut survivor, mut seq) = (Survivor::of(world, host), extent.oldest);

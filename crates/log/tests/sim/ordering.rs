@@ -3,10 +3,10 @@
 use rankcast_topology::Founding;
 
 use crate::{
-    keeping::{busy, flows},
+    keeping::{busy, finish, flows},
     publisher::Load,
     regrouping::keepers,
-    restoring::{offer, split},
+    restoring::{offer, split, take_over},
     world::{SOURCE, STANDBY, STREAM, World, ms},
 };
 
@@ -221,4 +221,40 @@ fn after_a_power_cut_that_kills_one_keeper_publishing_needs_no_order() {
     [SOURCE, a, b, c].into_iter().for_each(|host| world.cut_power(host));
     [SOURCE, a, b].into_iter().for_each(|host| world.start(host));
     assert!(flows(world, load), "known bug: publishing waits for a dead keeper");
+}
+
+#[test]
+fn a_standby_whose_disk_shows_later_numbers_stops_a_writer_on_restored_keepers() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
+    load.finish(world);
+    let backups = [SOURCE, a, b, c].map(|host| (host, world.hosts[host].disk.clone()));
+    take_over(world);
+    offer(world, STANDBY, "p", 1).unwrap();
+    world.run(ms(100));
+    world.kill(STANDBY);
+    for (host, backup) in backups {
+        world.kill(host);
+        world.hosts[host].disk = backup;
+    }
+    world.run(ms(100));
+    [a, b, c, STANDBY].into_iter().for_each(|host| world.start(host));
+    world.run(ms(1000));
+    world.start(SOURCE);
+    assert!(offer(world, SOURCE, "q", 1).is_none() && world.alarmed(SOURCE, "log_diverged"));
+}
+
+#[test]
+fn a_keeper_writes_nothing_after_a_failed_sync_of_what_it_loaded_until_it_has_loaded_again() {
+    let ([a], (world, load)) = (keepers(), &mut busy(3));
+    restart_read_only(world, a);
+    load.run(500, world);
+    world.hosts[a].disk.failing_syncs = None;
+    let used = world.hosts[a].disk.used();
+    assert!((0..2000).any(|_| {
+        world.run(ms(1));
+        world.extent(a).is_none()
+    }));
+    assert_eq!(world.hosts[a].disk.used(), used);
+    assert!(flows(world, load));
+    finish(world, load);
 }

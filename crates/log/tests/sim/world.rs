@@ -31,6 +31,8 @@ pub const TWIN: usize = 1;
 pub const STANDBY: usize = 2;
 pub const KEEPER: usize = 3;
 
+pub const DISK_DELAY_US: u64 = 1000;
+
 pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -152,7 +154,15 @@ fn topology(keepers: usize) -> Topology {
 impl World {
     /// A new deployment. The twin and the spare keeper are not started.
     pub fn new(seed: u64, keepers: usize) -> Self {
-        let mesh = Mesh::new(Verified::sign(topology(keepers), &Sample::key("operator")));
+        let named =
+            std::env::var("LOG_FORMAT").map(|it| Format::try_from(it.parse::<u8>().unwrap()).unwrap());
+        Self::at_format(seed, keepers, named.unwrap_or(Format::Six))
+    }
+
+    /// The same under another format of the topology. `LOG_FORMAT` picks one for all tests.
+    pub fn at_format(seed: u64, keepers: usize, format: Format) -> Self {
+        let mesh =
+            Mesh::new(Verified::sign(Topology { format, ..topology(keepers) }, &Sample::key("operator")));
         let names =
             ["s", "s", "t"].map(String::from).into_iter().chain((1..=keepers + 1).map(|k| format!("s-k{k}")));
         let host = |name: String| Host {
@@ -161,7 +171,7 @@ impl World {
             held_keys: Vec::new(),
             mesh: mesh.clone(),
             disk: MemoryDisk::default(),
-            disk_delay: 1000,
+            disk_delay: DISK_DELAY_US,
             disk_ops: 0,
             process: None,
             paused_until: Time(0),
@@ -549,6 +559,10 @@ impl World {
         self.resent += out.counters[Counter::Resent];
         for flight in &released {
             self.checker.released(flight, self.acknowledged_at(host, flight.header().epoch));
+        }
+        let mut served = Vec::from_iter(served);
+        if let Some(Process::Keeper(keeper)) = &mut self.hosts[host].process {
+            served.extend(std::iter::from_fn(|| keeper.next_endorsed()).map(|(served, _)| served));
         }
         served.iter().flat_map(|served| &served.flights).for_each(|flight| self.checker.saw(flight));
         if let Some(extent) = self.extent(host) {

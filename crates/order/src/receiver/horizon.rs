@@ -126,7 +126,9 @@ impl Horizon {
     /// Where a subscription from the oldest batch begins.
     pub fn first_served(&self, timely: bool) -> Seq {
         let first = self.first(timely);
-        self.lost.iter().find(|run| run.contains(&first)).map_or(first, |run| run.end)
+        // A restart of the log may have given up numbers that had expired.
+        let voids = self.voids().iter().filter(|void| void.start < first);
+        voids.chain(&self.lost).find(|run| run.contains(&first)).map_or(first, |run| run.end)
     }
 
     /// The history up to `seq`, if a writer's latest head ends there, or else 0.

@@ -49,10 +49,11 @@ impl Grid {
         Self::with_rate(2000)
     }
 
-    /// The same, with a declared rate. The test chooses which source writes.
+    /// The same, with a declared rate. The test chooses which source writes, unless `AUTO_FAILOVER` is set.
     pub fn with_rate(rate: u32) -> Self {
         let grid = Self::empty();
-        grid.ok(&format!("init . --manual-failover --rate {rate} --address {}", grid.address));
+        let failover = if std::env::var_os("AUTO_FAILOVER").is_some() { "" } else { " --manual-failover" };
+        grid.ok(&format!("init .{failover} --rate {rate} --address {}", grid.address));
         grid
     }
 

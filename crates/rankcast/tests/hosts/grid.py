@@ -61,7 +61,8 @@ class Grid:
         return self.root / name
 
     def init(self, *flags: str, rate: int = 100) -> None:
-        self.ok("init", ".", "--manual-failover", "--rate", str(rate), *flags)
+        failover = [] if "AUTO_FAILOVER" in os.environ else ["--manual-failover"]
+        self.ok("init", ".", *failover, "--rate", str(rate), *flags)
 
     def names(self) -> list[str]:
         return [config.parent.name for config in self.root.glob("*/node.toml")]

@@ -483,6 +483,18 @@ fn a_position_from_now_or_oldest_or_after_a_gap_is_told_of_a_fork() {
 }
 
 #[test]
+fn a_subscriber_from_oldest_has_not_diverged_though_a_restart_gave_up_numbers_that_had_expired() {
+    let mut grid = Grid::put_back_after(&["old"], expire);
+    grid.world.request(grid.id("x"), STREAM, Request::Unsubscribe { ticket: 0 });
+    grid.restart(&LOG);
+    grid.restart_log();
+    grid.position = Start::Oldest;
+    grid.subscribe();
+    grid.publish("later");
+    assert_eq!((grid.got.join(" "), grid.gaps), ("first old later".into(), Vec::new()));
+}
+
+#[test]
 fn such_a_position_holds_while_the_log_goes_on() {
     for arrival in ARRIVALS {
         Grid::put_back_after(&["old"], |grid| {

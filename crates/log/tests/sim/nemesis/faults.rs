@@ -4,7 +4,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use rankcast_topology::Sample;
+use rankcast_topology::{Founding, Sample, majority_of};
 use rankcast_wire::api::Request;
 
 use super::{Loss, Nemesis, members, vote};
@@ -53,6 +53,11 @@ pub enum Fault {
     DeadLink,
     /// A publisher that knows one source keeps trying there.
     LonePublisher,
+    /// These last until all are started.
+    SlowDisk,
+    FullDisk,
+    /// An order that names a bare majority of keepers and spares.
+    OrderWithSpares,
     Reconnect,
     Start,
     StartAll,
@@ -64,6 +69,8 @@ use Fault::*;
 pub const GENTLE: &[Fault] = &[Rift, Rift, Split, OneWayCut, Stall, Pause, Takeover, Takeover, Kill];
 /// Those that only runs with due batches draw from.
 pub const OF_DUE_BATCHES: &[Fault] = &[FailingSyncs, LongOutage, DeadLink, LonePublisher];
+/// Those that only runs with bad disks add.
+pub const OF_DISKS_AND_SPARES: &[Fault] = &[SlowDisk, FullDisk, FailingSyncs, Relist, OrderWithSpares];
 /// Those after which a due batch may have no copy left, or only one that is out of reach.
 pub const DESTRUCTIVE: &[Fault] =
     &[Defection, OldDisk, EmptyDisk, DeleteSpares, Order, Relist, RiftInAChange];
@@ -154,6 +161,9 @@ impl Nemesis {
                     self.wait(150);
                 }
             }
+            SlowDisk => world.hosts[keeper].disk_delay = span.as_micros() as u64 / 4,
+            FullDisk => world.hosts[keeper].disk.capacity = Some(world.hosts[keeper].disk.used()),
+            OrderWithSpares => self.order_with_spares(),
             Reconnect => self.reconnect(),
             Start => world.start(host),
             StartAll => self.start_all(),
@@ -295,6 +305,22 @@ impl Nemesis {
         }
         self.world.start(source);
         self.spread();
+    }
+
+    fn order_with_spares(&mut self) {
+        let (mut hosts, need) = (members(&self.world), majority_of(self.world.keepers().len()));
+        hosts.shuffle(&mut self.world.rng);
+        let named = |host: usize| Some((self.world.hosts[host].node, Some(vote(&self.world, host)?.run.id)));
+        let order =
+            Founding { writer: None, seats: hosts.into_iter().filter_map(named).take(need).collect() };
+        if order.seats.len() == need {
+            self.world.sign(|topology| {
+                topology.streams.get_mut(&STREAM).unwrap().era += 1;
+                topology.extensions.orders.insert(STREAM, order);
+            });
+            self.judge.note_order(&self.world);
+            self.spread();
+        }
     }
 
     /// Restarts the log from the keepers that run on one side.

@@ -10,11 +10,11 @@ mod judge;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
-use rankcast_topology::{Failover, Keeping};
+use rankcast_topology::{Failover, Format, Keeping};
 use rankcast_wire::{Time, charter::Vote, disk::MemoryDisk};
 
 use self::{
-    faults::{DESTRUCTIVE, FAULTS, Fault, GENTLE, OF_DUE_BATCHES},
+    faults::{DESTRUCTIVE, FAULTS, Fault, GENTLE, OF_DISKS_AND_SPARES, OF_DUE_BATCHES},
     judge::Judge,
 };
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
     checker::check_converged,
     publisher::Load,
     restoring::split,
-    world::{KEEPER, SOURCE, STANDBY, STREAM, TWIN, World, ms},
+    world::{DISK_DELAY_US, KEEPER, SOURCE, STANDBY, STREAM, TWIN, World, ms},
 };
 
 /// From when a quorum and the sources are in touch to when batches are acknowledged again. It allows for a rival's
@@ -60,9 +60,16 @@ fn members(world: &World) -> Vec<usize> {
     (KEEPER..world.hosts.len()).filter(is_member).collect()
 }
 
+fn keeper_count(seed: u64) -> usize {
+    if seed % 4 == 3 { 5 } else { 3 }
+}
+
 impl Nemesis {
     fn new(seed: u64, failover: Failover) -> Self {
-        let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
+        Self::of(World::new(seed, keeper_count(seed)), failover)
+    }
+
+    fn of(mut world: World, failover: Failover) -> Self {
         if failover == Failover::Auto {
             world.amend(|topology| topology.extensions.failover = failover);
         }
@@ -210,7 +217,8 @@ impl Nemesis {
     fn start_all(&mut self) {
         self.world.kill(TWIN);
         for host in [SOURCE, STANDBY].into_iter().chain(members(&self.world)) {
-            self.world.hosts[host].disk.failing_syncs = None;
+            let this = &mut self.world.hosts[host];
+            (this.disk.failing_syncs, this.disk.capacity, this.disk_delay) = (None, None, DISK_DELAY_US);
             self.world.start(host);
         }
     }
@@ -223,7 +231,13 @@ impl Nemesis {
     fn outlast_stalls(&mut self) {
         (0..KEEPER).chain(members(&self.world)).for_each(|host| self.world.spread_mesh(host));
         let paused = self.world.hosts.iter().map(|host| host.paused_until);
-        let until = paused.chain(self.world.clear.values().copied()).max().unwrap();
+        let busy = self
+            .world
+            .hosts
+            .iter()
+            .map(|host| host.disk_free)
+            .filter(|&free| free > self.world.now + ms(100));
+        let until = paused.chain(busy).chain(self.world.clear.values().copied()).max().unwrap();
         self.wait(until.since(self.world.now).as_millis() as u64 + 220);
     }
 
@@ -367,6 +381,32 @@ fn no_promise_breaks_with_due_batches_0() {
 #[test]
 fn no_promise_breaks_with_due_batches_1() {
     run_seeds("15..30", run_with_due_batches);
+}
+
+/// A run with slow and full disks and orders that name spares, at format 5 or 6.
+fn run_with_bad_disks(seed: u64) {
+    let format = if seed.is_multiple_of(3) { Format::Five } else { Format::Six };
+    let mut nemesis = Nemesis::of(World::at_format(seed, keeper_count(seed), format), Failover::Auto);
+    nemesis.faults.extend(OF_DISKS_AND_SPARES);
+    nemesis.steps(25);
+    nemesis.converge();
+}
+
+#[test]
+fn no_promise_breaks_with_bad_disks_and_orders_for_spares() {
+    run_seeds("0..20", run_with_bad_disks);
+}
+
+/// Format 4 has neither spares nor failover, and its orders name nobody.
+#[test]
+fn no_promise_breaks_at_format_four() {
+    run_seeds("0..15", |seed| {
+        let mut nemesis =
+            Nemesis::of(World::at_format(seed, keeper_count(seed), Format::Four), Failover::Manual);
+        nemesis.faults.retain(|fault| *fault == Fault::OldDisk || !DESTRUCTIVE.contains(fault));
+        nemesis.steps(25);
+        nemesis.converge();
+    });
 }
 
 /// Several tests, so that they run side by side.
