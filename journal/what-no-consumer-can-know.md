@@ -15,5 +15,5 @@ Each of these has two histories that look the same to every party that is left, 
 | A lost disk | Whether the receiver can know of its loss. | It often can: [fixed](bugs/consumers-lost-file-skips-commands.md) where only the file is lost. With the whole folder gone, only other nodes could remember a name. A new key in the topology shows a new machine, but not which names it had. |
 | A repeated command | Saving "begun" before each command, and skipping a begun one. | That skips a command which was killed before it acted. The argument holds, but not for the silence: [a start now warns](bugs/consumers-repeat-without-a-warning.md). |
 | A pipe's reader | Taking back the last group when the reader goes. | `subscribe` into `head -1` would then never move on, and a reader may crash after `subscribe` has ended. It holds. `subscribe` now says how far a reader that has gone had read. |
-| A parent that reads after the exit | A process that outlives the command. | [Fixed](bugs/consumers-subscribe-waits-for-its-parent.md). |
+| A parent that reads after the exit | A process that outlives the command. | [Fixed](bugs/consumers-subscribe-waits-for-its-parent.md) for a pipe, and not for a socket. |
 | A shared output file | Sharing only while each batch is one line. | [Fixed](bugs/consumers-shared-output-file-is-refused.md) for those. |

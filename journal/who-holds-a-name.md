@@ -21,6 +21,6 @@ The rules are at the top of `crates/client/src/subscriber/run.rs`. Ranks are tot
 - **At most one.** Each run calls every listed receiver at least every 5 s. Of two that reach a common receiver, the lower is refused there. It may raise its rank only until that receiver has accepted it once.
 - **The newer wins.** A run that has not begun to read raises its rank above any that it finds.
 - **A wrong clock alone ends nobody.** A live run that meets a higher rank at a receiver that was away goes above it if the other run is older. Those ages are on monotonic clocks, and bear only on which run is left.
-- **In doubt, the run that has acknowledged more stays.** A receiver whose machine has booted knows no age, until its holder calls. The other run gives way at once if going on would [repeat the holder's commands](bugs/consumers-replaced-run-ends-its-successor.md). Otherwise it waits 8 s for that call, and then takes the name.
+- **In doubt, the run that has acknowledged more stays.** A receiver whose machine has booted knows no age, until its holder calls. The other run gives way at once if going on would [repeat the holder's commands](bugs/consumers-replaced-run-ends-its-successor.md). Otherwise it waits 8 s for that call, and then takes the name. It never gives way to a rank from the future.
 
 Two runs that reach no common receiver both act. Each that lists a receiver which it could not reach at its start has been told that batches may repeat.

@@ -10,6 +10,6 @@
 
 **Test.** `cli/repeats.rs`. I saw that fail against the earlier build.
 
-**What is left.** [The repeat itself](../what-no-consumer-can-know.md). There is no warning if the receiver crashes too, before it has saved that the run began.
+**What is left.** [The repeat itself](../what-no-consumer-can-know.md). A tester (a model) got no warning by killing the receiver too, within 0.2 s of the start. A call now waits up to 0.25 s for that save, so only a slower disk leaves such a window. That race has only the tester's script.
 
-**Cost.** A field in `AcknowledgeRequest`, and one in `Consumer`. A save when a run begins and ends. C's close takes up to 0.25 s. A Rust program that exits without `close` may get a needless warning at its next start.
+**Cost.** A field in `AcknowledgeRequest`, and one in `Consumer`. A save when a run begins, which its first batch waits for, and one when it ends. C's close takes up to 0.25 s. A Rust program that exits without `close` may get a needless warning at its next start.

@@ -36,6 +36,8 @@ use crate::{
 };
 
 const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// A disk that hangs holds a consumer up no longer than a state may be late.
+const TO_SAVE: Duration = Duration::from_millis(250);
 /// A client that has been told to subscribe again has done so by then, unless it is far away.
 const TO_RETURN: Duration = Duration::from_secs(2);
 
@@ -89,6 +91,10 @@ pub async fn open(
         heard_us: first.clock_us,
         _quota: quota,
     };
+    if owner.is_some() {
+        // Unless the disk shows that a run has begun, a crash of both would repeat its batches with no warning.
+        _ = tokio::time::timeout(TO_SAVE, node.consumers().sync()).await;
+    }
     let replies = attended::replies(call, Call::poll_reply, |call, context| {
         if let Err(end) = call.take_requests(context) {
             call.end = Some(end);

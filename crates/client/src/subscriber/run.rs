@@ -5,8 +5,8 @@
 //!
 //! 1. A run reads only at a receiver that has accepted it.
 //! 2. A run that finds a higher rank at a receiver which has never accepted it raises its own above that, unless it has
-//!    begun to read and the other run is younger. If the receiver cannot tell, the other gets time to call, and then
-//!    counts as younger if it has acknowledged more.
+//!    begun to read and the other run is younger. If the receiver cannot tell, the other counts as younger if its rank
+//!    lies in the past and it has acknowledged more. With less, it first gets time to call.
 //! 3. Any other refusal of its current rank ends it.
 
 use std::{
@@ -69,7 +69,7 @@ enum Contact {
 
 impl Run {
     pub fn new(name: String, receivers: &[Endpoint]) -> Self {
-        let rank = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64).max(1);
+        let rank = wall_us().max(1);
         let contacts = vec![Contact::Untried; receivers.len()];
         Self {
             name,
@@ -187,6 +187,8 @@ impl Run {
             _ if state.end.is_some() => true,
             _ if !state.has_held => false,
             Some(age_us) => age_us < self.age_us(),
+            // No younger run has a rank from the future, unless its clock is wrong too.
+            None if rival.started_us > wall_us() => false,
             None if kept.acknowledged.iter().any(is_further) || kept.connected => true,
             None if Duration::from_micros(kept.receiver_age_us) < TO_CALL => {
                 return Err(Error::Unavailable("the name's last holder there may yet call".into()));
@@ -253,4 +255,8 @@ impl Run {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn wall_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }

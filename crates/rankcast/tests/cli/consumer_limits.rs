@@ -1,10 +1,14 @@
 //! Expected failures. `journal/what-no-consumer-can-know.md` says why each stays.
 
-use std::{fs, io::Read};
+use std::{
+    fs,
+    io::Read,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+};
 
 use crate::{
     consumers::{CONSUME, acted, await_position, running, spawn},
-    grid::eventually,
+    grid::{Running, eventually},
 };
 
 #[test]
@@ -54,4 +58,18 @@ fn a_batch_comes_again_if_a_pipes_reader_crashed_with_it() {
     subscriber.0.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     subscriber.wait();
     assert_eq!(grid.ok(ONE), "a", "known bug: a pipe's reader loses what it has read");
+}
+
+#[test]
+#[should_panic(expected = "known bug: it waits for its parent")]
+fn a_subscriber_with_a_position_ends_though_its_parent_reads_a_socket_only_afterwards() {
+    let grid = running();
+    grid.publish("a");
+    let (_ours, its) = UnixStream::pair().unwrap();
+    let notices = fs::File::create(grid.path("notices")).unwrap();
+    let mut subscriber =
+        Running(grid.command(ONE).stdout(OwnedFd::from(its)).stderr(notices).spawn().unwrap());
+    let mut has_ended = || subscriber.0.try_wait().unwrap().is_some();
+    eventually("its end or its warning", || has_ended() || grid.read("notices").contains("ends only once"));
+    assert!(has_ended(), "known bug: it waits for its parent");
 }

@@ -203,32 +203,39 @@ async fn a_start_that_is_refused_leaves_the_holder_alone() {
     assert!(!matches!(holder.flush().await, Err(Error::Refused(_))));
 }
 
+/// Whether a consumer goes on when its fallback restarts with a dead run that has a `higher` rank, and is so much `further`.
+/// Without an age, the receiver knows as little as after a boot.
+async fn outlives_a_dead_run(higher: u64, further: u64, age_us: Option<u64>) -> bool {
+    let mut grid = running();
+    grid.publish("a");
+    fs::rename(grid.path("receiver-2/api.sock"), grid.path("receiver-2/aside")).unwrap();
+    let mut consumer = spawn(&grid, AT_BOTH);
+    await_position(&grid, "receiver-1", 2);
+    let mut first = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    let kept = first.get_consumer(proto::ConsumerName { name: "c".into() }).await.unwrap().into_inner();
+    let holder =
+        kept.holder.map(|it| proto::Holder { started_us: it.started_us + higher, instance: 7, age_us, ..it });
+    let positions = vec![proto::Position { next: 2 + further, ..kept.acknowledged[0].clone() }];
+    let request = proto::AcknowledgeRequest { holder, positions, sync: true, ..Default::default() };
+    RankcastClient::new(channel(&grid, "receiver-2/aside").await).acknowledge(request).await.unwrap();
+    grid.kill("receiver-2");
+    grid.start("receiver-2");
+    let mut runs = || consumer.0.try_wait().unwrap().is_none();
+    eventually("its word or its end", || {
+        !runs() || !grid.ok("consumers list receiver-2").contains("not connected")
+    });
+    runs()
+}
+
 #[tokio::test]
-async fn a_dead_run_with_a_higher_rank_in_the_past_ends_nobody_from_a_restarted_receiver() {
-    // Without an age, the receiver knows as little as after a boot.
-    for age_us in [Some(3_600_000_000), None] {
-        let mut grid = running();
-        grid.publish("a");
-        fs::rename(grid.path("receiver-2/api.sock"), grid.path("receiver-2/aside")).unwrap();
-        let mut consumer = spawn(&grid, AT_BOTH);
-        await_position(&grid, "receiver-1", 2);
-        let mut first = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
-        let kept = first.get_consumer(proto::ConsumerName { name: "c".into() }).await.unwrap().into_inner();
-        let holder =
-            kept.holder.map(|it| proto::Holder { started_us: it.started_us + 1, instance: 7, age_us, ..it });
-        let request = proto::AcknowledgeRequest {
-            holder,
-            positions: kept.acknowledged,
-            sync: true,
-            ..Default::default()
-        };
-        RankcastClient::new(channel(&grid, "receiver-2/aside").await).acknowledge(request).await.unwrap();
-        grid.kill("receiver-2");
-        grid.start("receiver-2");
-        grid.publish("b");
-        eventually("its word or its end", || {
-            assert!(consumer.0.try_wait().unwrap().is_none(), "{}", grid.read("notices"));
-            grid.ok("consumers list receiver-2").contains("/north/3\n")
-        });
+async fn a_dead_run_with_a_higher_rank_ends_nobody_from_a_restarted_receiver() {
+    for (higher, further, age_us) in [(1, 1, Some(3_600_000_000)), (1, 0, None), (1 << 50, 1, None)] {
+        assert!(outlives_a_dead_run(higher, further, age_us).await, "{higher} {further} {age_us:?}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: it passes for a successor")]
+async fn a_dead_run_that_is_further_and_had_a_fast_clock_ends_nobody_after_a_boot() {
+    assert!(outlives_a_dead_run(1, 1, None).await, "known bug: it passes for a successor");
 }

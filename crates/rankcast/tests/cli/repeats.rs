@@ -34,7 +34,11 @@ fn a_start_warns_of_repeats_after_a_kill_and_not_after_an_orderly_end() {
         assert!(warns(&grid, command), "{command}");
         grid.publish("d");
         assert!(!warns(&grid, command), "{command}");
-        assert_eq!(acted(&grid), "a b c c d");
+        grid.publish("bad");
+        grid.fails(command, "is not acknowledged");
+        grid.write("mended", "");
+        assert!(warns(&grid, command), "{command}");
+        assert_eq!(acted(&grid), "a b c c d bad");
     }
 }
 
@@ -47,6 +51,7 @@ fn a_restart_of_the_receiver_neither_hides_a_consumers_kill_nor_passes_for_one()
     grid.start("receiver-1");
     assert!(!warns(&grid, CONSUME));
     kill_after(&grid, CONSUME, "c");
+    // The batch waited 0.25 s for this, which a busy disk may overrun.
     eventually("the save", || !grid.read("receiver-1/consumers").contains("\"is_unsettled\":false"));
     grid.kill("receiver-1");
     grid.start("receiver-1");

@@ -312,3 +312,22 @@ fn a_new_writer_checks_a_stopped_consumers_receipt_against_the_log() {
 fn a_new_writer_confirms_an_expired_batch_that_a_stopped_consumer_took() {
     assert!(is_taken_after_a_takeover(70_000));
 }
+
+#[test]
+#[should_panic(expected = "known bug: nothing shows whom it was for")]
+fn a_new_writer_takes_a_wait_for_an_expired_batch_without_being_told_its_addressees() {
+    let mut rig = Rig::new(&two_paths().standby("t", &["a"]));
+    rig.load(400);
+    rig.wait(70_000);
+    rig.world.kill(rig.id("s"));
+    rig.world.kill(rig.id("t"));
+    rig.world.start(rig.id("t"));
+    rig.wait(2000);
+    rig.world.request(rig.id("t"), STREAM, Request::Takeover { ticket: 0 });
+    rig.wait(2000);
+    let wait = wait_for(&rig, 7, &["x"]);
+    rig.world.request(rig.id("t"), STREAM, Request::Wait { ticket: u64::MAX, wait });
+    rig.wait(4000);
+    let has_failed = matches!(&rig.answer, Some(Answer::Failed(why)) if why.contains("whom it is for"));
+    assert!(!has_failed, "known bug: nothing shows whom it was for");
+}

@@ -1,5 +1,6 @@
 //! `rankcast subscribe`
 
+mod ancestors;
 mod append;
 mod exec;
 mod folder;

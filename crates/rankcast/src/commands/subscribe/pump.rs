@@ -79,21 +79,18 @@ impl<'a> Pump<'a> {
 
     /// Saves the last position, once any reader has taken the rest.
     async fn linger(&mut self) -> Result<()> {
-        let (mut hint, mut stopped, mut state) = (Some(Instant::now() + TO_HINT), None, run_lock::ENDED);
-        let mut read = (self.ahead.len(), Instant::now());
+        let (mut hint, mut stopped) = (Some(Instant::now() + TO_HINT), None);
+        let mut leave = Some(Instant::now() + TO_LEAVE);
         while self.file.is_some() && self.sink.is_awaiting_reader(SAVE_INTERVAL)? {
             if self.shared.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
                 tracing::warn!("the output has not all been read, so the next start repeats the rest");
-                state = run_lock::WRITING;
                 break;
             } else if hint.take_if(|hint| *hint <= Instant::now()).is_some() {
                 tracing::warn!("with --position, this command ends only once its output has all been read");
             }
             self.save()?;
             join(&mut self.saving).await?;
-            if self.ahead.len() < read.0 {
-                read = (self.ahead.len(), Instant::now());
-            } else if read.1.elapsed() >= TO_LEAVE
+            if leave.take_if(|due| *due <= Instant::now()).is_some()
                 && !self.shared.is_stopped()
                 && self.leave_to_a_watcher().is_some()
             {
@@ -103,7 +100,10 @@ impl<'a> Pump<'a> {
         self.save()?;
         join(&mut self.saving).await?;
         if let Some(file) = self.file.as_ref().filter(|_| self.records > 0) {
-            run_lock::set(&file.lock, state);
+            // A command that failed may have acted.
+            let has_failed =
+                self.shared.acknowledged.load(SeqCst) < self.records && !self.sink.has_lost_reader();
+            run_lock::set(&file.lock, if has_failed { run_lock::WRITING } else { run_lock::ENDED });
             if self.sink.has_lost_reader() && self.shared.acknowledged.load(SeqCst) > 0 {
                 let positions = Vec::from_iter(file.positions.values().map(Position::to_string)).join(", ");
                 tracing::warn!(

@@ -20,6 +20,7 @@ use anyhow::{Result, ensure};
 use rustix::{event::PollFlags, pipe};
 
 use super::{
+    ancestors,
     append::{self, Note},
     format::Format,
     sink::{Record, Shared, Sink},
@@ -81,6 +82,11 @@ impl Stdout {
         Self::new(Format::Raw, None).inspect(|output| output.written.store(written, SeqCst))
     }
 
+    /// Counts bytes that another program has written behind the records.
+    pub fn note_written(&self, bytes: u64) {
+        self.written.fetch_add(bytes, SeqCst);
+    }
+
     /// At least how many bytes its reader has taken.
     pub fn taken(&self) -> io::Result<u64> {
         // Read first, so that a write meanwhile only lowers the count.
@@ -126,7 +132,7 @@ impl Stdout {
     }
 
     /// At most how many of the bytes written so far its reader has not taken.
-    fn unread(&self) -> io::Result<u64> {
+    pub fn unread(&self) -> io::Result<u64> {
         let written = self.written.load(SeqCst);
         match &self.socket {
             Some(socket) => Ok(written.saturating_sub(socket.taken(&self.file, written)?)),
@@ -195,9 +201,12 @@ impl Sink for Stdout {
     }
 
     fn unread_ends(&self) -> Option<Vec<u64>> {
-        // A named pipe's reader is seldom the parent, and a service manager would end a watcher.
-        let is_nameless = std::fs::read_link("/proc/self/fd/1").is_ok_and(|path| path.is_relative());
-        is_nameless.then(|| self.ends.lock().expect("never poisoned").iter().copied().collect())
+        // None has been read, and another program's bytes may lie ahead of them. A socket cannot be left to a watcher:
+        // the next program would take the error which alone shows that its reader left bytes unread.
+        let ahead =
+            self.unread().ok()?.checked_sub(self.written.load(SeqCst)).filter(|_| self.kind.is_fifo())?;
+        let ends = self.ends.lock().expect("never poisoned");
+        ancestors::one_reads().then(|| ends.iter().map(|end| ahead + end).collect())
     }
 
     fn is_awaiting_reader(&self, patience: Duration) -> Result<bool> {

@@ -59,14 +59,22 @@ pub fn run(Args { position, written }: Args) -> Result<()> {
         Ok((end.parse()?, position.parse()?))
     };
     let mut ahead = io::stdin().lock().lines().map(read).collect::<Result<Vec<_>>>()?.into_iter().peekable();
+    let mut unread = written;
     while !is_stopped.load(SeqCst) || stopped.get_or_insert_with(Instant::now).elapsed() < TO_READ {
-        let (goes_on, taken) = (output.is_awaiting_reader(SAVE_INTERVAL)?, output.taken()?);
+        let (goes_on, now_unread) = (output.is_awaiting_reader(SAVE_INTERVAL)?, output.unread()?);
+        output.note_written(now_unread.saturating_sub(unread));
+        unread = now_unread;
+        let taken = output.taken()?;
         while let Some((_, position)) = ahead.next_if(|&(end, _)| end <= taken) {
             file.set(position);
         }
         file.save().map(|save| save()).transpose()?;
         if !goes_on {
-            run_lock::set(&file.lock, run_lock::WATCHED);
+            // Another program's unread bytes may hide that more was read.
+            run_lock::set(
+                &file.lock,
+                if ahead.peek().is_none() { run_lock::WATCHED } else { run_lock::WATCHING },
+            );
             break;
         }
     }
