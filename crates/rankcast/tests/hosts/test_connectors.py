@@ -338,9 +338,9 @@ def test_the_history_shows_a_removed_addressee_that_missed_its_command(grid):
     grid.start()
     grid.nodes["receiver-2"].send_signal(signal.SIGSTOP)
     grid.ok("publish", "source-1", "--to", "receiver-2", given="open")
-    eventually("the record", lambda: "receiver-2,yes,\n" in grid.ok("audit", "monitor"))
+    eventually("the record", lambda: "receiver-2,yes,,no\n" in grid.ok("audit", "monitor"))
     remove(grid, "receiver-2")
-    assert "receiver-2,yes,\n" in grid.ok("audit", "monitor")
+    assert "receiver-2,yes,,no\n" in grid.ok("audit", "monitor")
 
 
 def test_an_export_whose_reader_has_gone_exits_as_other_commands_do(grid):
@@ -358,11 +358,10 @@ def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone
     grid.start()
     grid.nodes["receiver-2"].send_signal(signal.SIGSTOP)
     grid.publish("open")
-    eventually("the record", lambda: "receiver-2,yes,\n" in grid.ok("audit", "monitor"))
+    eventually("the record", lambda: "receiver-2,yes,,no\n" in grid.ok("audit", "monitor"))
     remove(grid, "receiver-2")
     table = grid.ok("audit", "monitor")
-    with known_bug("the history forgets a removed receiver"):
-        assert "receiver-2" in table
+    assert "receiver-2" in table
 
 
 @pytest.mark.parametrize("both", [False, True])
