@@ -6,7 +6,7 @@
 
 **Fix.** The change now has a place in each log.
 
-- The topology records the last version that changed each stream's groups. Keepers tell it to sources, and one that lacks it waits, as it does for a sealed stream's key.
+- The topology records the last version that changed each stream's groups. Keepers tell it to sources. One that lacks it has batches for groups retried, once every quorum has a keeper that knows better.
 - The writer reports its version once it has committed all that was numbered before.
 - `apply` waits for both. It fails while a quorum of keepers lacks the change. If only batches that were under way are in doubt, it says so, and fails with `--all`.
 
@@ -15,6 +15,8 @@ A writer could take back what it has not marked. That halves the window, and not
 
 **What failed.** At first `apply` always failed while no writer had reported. That stopped the tester's script, which changes a group while the only writer is cut off, as 0.5.0 allowed.
 
-**Tests.** The last two in `crates/sim/tests/mesh/addresses.rs`, and the last in `crates/rankcast/tests/cli/addresses.rs`.
+**What the fix broke.** A tester (a model) found that one keeper beyond a fork halted the whole stream, as any keeper's word at first stopped every batch. `apply` also missed a receiver that was renamed as it changed groups, a new one that joined a group, and a source with another version of the same number. With `--all` it always failed through a monitor of 0.5.0.
 
-**Cost.** A source pauses from when a keeper has such a version until it has too, and across a fork between them until the merge. `apply` takes its whole `--wait` while a log is halted. Sources and keepers of 0.5.0 take no part.
+**Tests.** The last three in `crates/sim/tests/mesh/addresses.rs`, and the last in `crates/rankcast/tests/cli/addresses.rs`.
+
+**Cost.** Batches for groups wait from when most keepers have such a version until the source has too, and across a fork between them until the merge. `apply` takes its whole `--wait` while a log is halted. Sources and keepers of 0.5.0 take no part.

@@ -174,6 +174,9 @@ pub struct Commit {
     pub wall: u64,
     /// In order.
     pub batches: Vec<Entry>,
+    /// The answering node's topology version then, if it knows. Release 0.5.0 sends none.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    pub version: Option<u64>,
 }
 
 /// One batch, without its bytes.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rankcast_topology::{NodeId, StreamId};
 
-use crate::segment::Opening;
+use crate::{message::Commit, segment::Opening};
 
 /// A place in the history: a segment, and how many of its openings lie before.
 pub(crate) type Place = (usize, usize);
@@ -17,39 +17,62 @@ pub(crate) struct Roster {
     /// Those of the last opening, each with the first that said the same of it.
     present: BTreeMap<NodeId, (Takes, Place)>,
     former: Vec<Former>,
+    /// Each stream, and when the monitor learnt of its deletion, in Unix microseconds.
+    streams: BTreeMap<StreamId, Option<u64>>,
 }
 
-/// A receiver that was removed, or given other streams.
+/// A receiver that was removed, or given other streams, or whose stream was deleted.
 struct Former {
     node: NodeId,
     takes: Takes,
     places: Range<Place>,
-    /// When the monitor learnt of that, in Unix microseconds.
-    until: u64,
+    /// When the monitor learnt of that, in Unix microseconds, and from which version.
+    until: (u64, u64),
 }
 
 impl Roster {
     /// Takes each opening in turn, with the place after it.
     pub fn open(&mut self, opening: &Opening, place: Place) {
-        let left = self.present.extract_if(.., |node, (takes, _)| opening.takes.get(node) != Some(takes));
-        self.former.extend(left.map(|(node, (takes, first))| Former {
+        let former = |node, takes, first| Former {
             node,
             takes,
             places: first..place,
-            until: opening.since,
-        }));
+            until: (opening.since, opening.version),
+        };
+        for (&stream, deleted) in &mut self.streams {
+            if deleted.is_none() && !opening.streams.contains_key(&stream) {
+                *deleted = Some(opening.since);
+                let takers = self.present.iter().filter(|(_, (takes, _))| includes(takes, stream));
+                self.former
+                    .extend(takers.map(|(&node, &(_, first))| former(node, Some(vec![stream]), first)));
+            }
+        }
+        opening.streams.keys().for_each(|&stream| _ = self.streams.entry(stream).or_default());
+        let left = self.present.extract_if(.., |node, (takes, _)| opening.takes.get(node) != Some(takes));
+        self.former.extend(left.map(|(node, (takes, first))| former(node, takes, first)));
         for (&node, takes) in &opening.takes {
             self.present.entry(node).or_insert_with(|| (takes.clone(), place));
         }
     }
 
-    /// The former receivers of a batch that was committed at `wall`, and recorded at `place`, which may be much later.
-    pub fn former(&self, stream: StreamId, wall: u64, place: Place) -> impl Iterator<Item = NodeId> {
+    /// The former receivers of batches that were recorded at `place`, which may be long after their commit.
+    pub fn former(&self, stream: StreamId, commit: &Commit, place: Place) -> impl Iterator<Item = NodeId> {
         let took = move |it: &&Former| {
-            it.places.start <= place
-                && (place < it.places.end || wall < it.until)
-                && it.takes.as_ref().is_none_or(|takes| takes.contains(&stream))
+            let is_earlier = match commit.version {
+                Some(version) => version < it.until.1,
+                None => place < it.places.end || commit.wall < it.until.0,
+            };
+            it.places.start <= place && is_earlier && includes(&it.takes, stream)
         };
         self.former.iter().filter(took).map(|it| it.node)
     }
+
+    /// The deleted streams that may still have committed batches at `wall`.
+    pub fn deleted_since(&self, wall: u64) -> impl Iterator<Item = StreamId> {
+        self.streams.iter().filter(move |&(_, &deleted)| deleted > Some(wall)).map(|(&stream, _)| stream)
+    }
+}
+
+fn includes(takes: &Takes, stream: StreamId) -> bool {
+    takes.as_ref().is_none_or(|takes| takes.contains(&stream))
 }

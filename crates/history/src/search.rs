@@ -7,7 +7,7 @@ use std::{
 };
 
 use rangemap::{RangeMap, RangeSet};
-use rankcast_topology::{Hash, NodeId, StreamId, Topology};
+use rankcast_topology::{Badge, Hash, NodeId, StreamId, Topology};
 use rankcast_wire::{Addressees, Seq, decode, first_of_era};
 
 use crate::{
@@ -97,7 +97,18 @@ pub fn search<R: Read + Seek>(
     mut take: impl FnMut(Record) -> io::Result<()>,
 ) -> io::Result<Found> {
     let (lens, known, roster, marked, coverage, found) = Default::default();
-    let mut search = Search { open, lens, topology, wanted, known, roster, marked, coverage, found };
+    let mut search = Search {
+        open,
+        bearers: topology.bearers(),
+        lens,
+        topology,
+        wanted,
+        known,
+        roster,
+        marked,
+        coverage,
+        found,
+    };
     let mut holding = Vec::new();
     for segment in 0..segments {
         let earlier = BTreeMap::from_iter(search.coverage.iter().map(|(&id, it)| (id, it.recorded.clone())));
@@ -148,6 +159,8 @@ struct Search<'a, F> {
     /// The latest names, and the oldest opening's numbers. Batches below those may have lost marks with a segment.
     known: Option<Opening>,
     roster: Roster,
+    /// Today's receivers.
+    bearers: BTreeMap<Badge, NodeId>,
     /// The numbers that each segment has marks of.
     marked: BTreeMap<(usize, StreamId), Range<Seq>>,
     coverage: BTreeMap<StreamId, Coverage>,
@@ -253,7 +266,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         }
         let times = self.times(&numbers)?;
         for (stream, commit, new, place) in round {
-            let former = BTreeSet::from_iter(self.roster.former(stream, commit.wall, place));
+            let former = BTreeSet::from_iter(self.roster.former(stream, &commit, place));
             let mut publisher = String::new();
             for (seq, entry) in (commit.first..Seq::MAX).zip(commit.batches) {
                 publisher = entry.publisher.unwrap_or(publisher);
@@ -288,24 +301,29 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
     ) -> Vec<Had> {
         let listed = to.receivers(self.topology).unwrap_or_default();
         let time = |node| times.get(&node).and_then(|times| times.get(&seq)).copied();
+        // A renaming or a merge gives a receiver a second id.
+        let present = |node| {
+            self.topology
+                .badge_once_of(node)
+                .and_then(|badge| self.bearers.get(&badge))
+                .map_or(node, |&id| id)
+        };
         let row = |node| Had {
             receiver: self.node_name(node),
-            is_addressee: listed.contains(&node) || to.include(node, self.topology) != Some(false),
+            is_addressee: to.is_everyone()
+                || listed.contains(&present(node))
+                || to.include(present(node), self.topology) != Some(false),
             wall: time(node).map(|(ms, _)| ms.saturating_mul(1000)),
             maybe_earlier: time(node).is_some_and(|(_, maybe_earlier)| maybe_earlier),
         };
         let shows = |&node: &NodeId| time(node).is_some() || self.topology.carries(node, stream);
         let mut nodes = Vec::from_iter(times.keys().copied().filter(shows));
         nodes.extend(listed.union(former).copied().filter(|node| !shows(node)));
-        // A renaming or a merge gives a receiver a second id. It has one row, which has its time if any does.
+        // It has one row, with its first time.
         if nodes.iter().any(|node| !self.topology.nodes.contains_key(node)) {
-            let (mut best, mut badges, mut names) = (nodes.clone(), BTreeSet::new(), BTreeSet::new());
+            let (mut best, mut seen) = (nodes.clone(), BTreeSet::new());
             best.sort_by_key(|&node| time(node).unwrap_or((u64::MAX, true)));
-            let is_first = |&node: &NodeId| {
-                self.topology.badge_once_of(node).is_none_or(|badge| badges.insert(badge))
-                    && names.insert(self.node_name(node))
-            };
-            let best = BTreeSet::from_iter(best.into_iter().filter(is_first));
+            let best = BTreeSet::from_iter(best.into_iter().filter(|&node| seen.insert(present(node))));
             nodes.retain(|node| best.contains(node));
         }
         nodes.into_iter().map(row).collect()
@@ -356,11 +374,16 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         for &(stream, next) in &self.wanted.reached {
             self.coverage.entry(stream).or_default().reach(first_of_era(self.topology, stream, next)..next);
         }
-        self.topology.streams.keys().for_each(|&stream| _ = self.coverage.entry(stream).or_default());
+        let deleted = BTreeSet::from_iter(self.roster.deleted_since(self.wanted.walls.start));
+        self.topology
+            .streams
+            .keys()
+            .chain(&deleted)
+            .for_each(|&stream| _ = self.coverage.entry(stream).or_default());
         for (&stream, coverage) in &self.coverage {
             if self.is_named(stream) {
                 let name = self.stream_name(stream);
-                let is_known = !self.topology.streams.contains_key(&stream)
+                let is_known = !(self.topology.streams.contains_key(&stream) || deleted.contains(&stream))
                     || self.wanted.reached.iter().any(|it| it.0 == stream);
                 self.found.open_ends.extend(coverage.open_ends(is_known).map(|first| (name.clone(), first)));
                 self.found

@@ -59,6 +59,9 @@ pub struct Opening {
     /// By when the monitor had this topology, in Unix microseconds.
     #[serde(deserialize_with = "or_default_at_end")]
     pub since: u64,
+    /// Its version.
+    #[serde(deserialize_with = "or_default_at_end")]
+    pub version: u64,
 }
 
 /// A mark, as its difference from the one before in its block: in its first number, its length, and in its time.

@@ -3,13 +3,13 @@
 use std::{fs::File, io::Write, ops::Range};
 
 use rankcast_history::{
-    Wanted,
+    Record, Wanted,
     message::{Commit, Entry},
     search,
-    segment::{self, Block, Label},
+    segment::{self, Block, Label, Opening},
 };
-use rankcast_topology::{NodeId, Sample, StreamId};
-use rankcast_wire::{Seq, encode, era_start};
+use rankcast_topology::{Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{Addressees, Seq, decode, encode, era_start};
 
 const STREAM: StreamId = StreamId(0);
 
@@ -24,8 +24,13 @@ fn history(commits: impl IntoIterator<Item = (Range<Seq>, u64)>) -> File {
             hash: Default::default(),
             to: Default::default(),
         };
-        let commit =
-            Commit { first: seqs.start, source: NodeId(0), wall, batches: seqs.clone().map(entry).collect() };
+        let commit = Commit {
+            version: None,
+            first: seqs.start,
+            source: NodeId(0),
+            wall,
+            batches: seqs.clone().map(entry).collect(),
+        };
         let label = Label::Commits(STREAM, seqs.clone(), wall..wall + 1);
         file.write_all(&segment::write(&label, &Block::Commits(vec![encode(&commit)]))).unwrap();
         file.write_all(&segment::write(&Label::Marks(STREAM, seqs), &Block::Marks(Vec::new(), [].into())))
@@ -107,4 +112,39 @@ fn an_export_says_where_an_era_may_have_gone_on_unheard() {
     };
     assert_eq!([open_ends(0..999, Some(first + 1)), open_ends(300..999, None)], [[3], [first + 1]]);
     assert!(open_ends(300..999, Some(first + 1)).is_empty() && open_ends(0..50, None).is_empty());
+}
+
+#[test]
+fn a_renamed_addressee_keeps_its_time_and_a_receiver_that_had_been_deleted_has_no_row() {
+    let common = Sample::new().stream("s", &["r"]);
+    let before = common.clone().receiver("old", &["r"]).receiver("gone", &["r"]).mesh();
+    let mut renamed = common.receiver("new", &["r"]);
+    renamed.draft.nodes.last_mut().unwrap().key = Sample::key("old").public().to_string();
+    let (after, old) = (renamed.after(&before), before.node_named("old").unwrap());
+    // The monitor learns of each version long after the commit.
+    let opening = |mesh: &Mesh| {
+        let takes = mesh.receivers(STREAM).map(|id| (id, None)).collect();
+        segment::write(
+            &Label::Opening,
+            &Block::Opening(Opening { takes, since: 99, version: mesh.version, ..Opening::default() }),
+        )
+    };
+    let to = Addressees::named(&["old".into()], &[old], &before).unwrap();
+    let batches = vec![Entry { publisher: None, request: 1, bytes: 1, hash: Default::default(), to }];
+    let commit = Commit { first: 1, source: NodeId(0), wall: 1, batches, version: Some(2) };
+    let mark = decode(&encode(&(1_i64, 1_u64, 5_i64))).unwrap();
+    let file = [
+        opening(&before),
+        opening(&after),
+        segment::write(&Label::Commits(STREAM, 1..2, 1..2), &Block::Commits(vec![encode(&commit)])),
+        segment::write(&Label::Marks(STREAM, 1..2), &Block::Marks(vec![(old, vec![mark])], [].into())),
+    ]
+    .concat();
+    let mut rows = Vec::new();
+    let take = |record: Record| {
+        rows.extend(record.receivers.into_iter().map(|it| (it.is_addressee, it.wall)));
+        Ok(())
+    };
+    search((1, |_| Ok(std::io::Cursor::new(&file))), &after, &Wanted::ALL, take).unwrap();
+    assert_eq!(rows, [(true, Some(5000))]);
 }

@@ -227,8 +227,8 @@ pub struct News {
     pub doubts: Vec<u64>,
     /// In a report: its writer has failed, and it hears the source that this goes to.
     pub invites: bool,
-    /// The last version of its topology that changed the stream's keys or groups. No source may write under an earlier one.
-    pub least_version: u64,
+    /// Its topology's [`sealed_since`](rankcast_topology::Topology::sealed_since).
+    pub sealed_since: u64,
 }
 
 /// What follows a report's news, where release 0.5.0 does not look.
@@ -237,6 +237,9 @@ pub struct News {
 pub struct MoreNews {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stand_in: Option<StandIn>,
+    /// Its topology's [`grouped_since`](rankcast_topology::Topology::grouped_since), unless that is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub grouped_since: Option<u64>,
     /// See [`Holdings::lost`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<Range<Seq>>,

@@ -25,6 +25,8 @@ use crate::bundle::bundled;
 
 /// The monitor hears of a batch, and from the whole grid, within this time. A trace of a younger one waits for that.
 const TO_HEAR: Duration = Duration::from_secs(3);
+/// What a node says of a stream may be a beat and a bulletin old.
+const STATUS_LAG: Duration = Duration::from_millis(700);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 /// Each search takes a thread, and up to a hundred megabytes. An export lasts as long as its reader likes, so traces
 /// have turns of their own.
@@ -62,7 +64,15 @@ pub fn audit(
     let proto::AuditRequest { stream, from_us, to_us } = request;
     let (found, records) = mpsc::channel(256);
     let searching = tokio::spawn(async move {
-        let (walls, reached) = (from_us..to_us.unwrap_or(u64::MAX), reached(&node).await?);
+        let (walls, began) = (from_us..to_us.unwrap_or(u64::MAX), Instant::now());
+        let ended_ago = Duration::from_micros(rankcast_node::wall().saturating_sub(walls.end));
+        let reached = loop {
+            let reached = reached(&node, (ended_ago + began.elapsed()).saturating_sub(STATUS_LAG)).await?;
+            if reached.len() == node.mesh().streams.len() || began.elapsed() > TO_HEAR + STATUS_LAG {
+                break reached;
+            }
+            tokio::time::sleep(LOOK_AGAIN).await;
+        };
         let wanted = Wanted { stream, walls, reached, ..Wanted::ALL };
         search(node, &EXPORTS, wanted, move |record| found.blocking_send(Ok(record)).is_ok()).await
     });
@@ -77,8 +87,8 @@ pub fn audit(
         .boxed()
 }
 
-/// The number after each stream's newest, if its writer or most of its keepers have just told that. No other node can know.
-async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
+/// The number after each stream's newest, if its writer or most of its keepers have told that `within` so long. No other node can know.
+async fn reached(node: &Handle, within: Duration) -> Result<Vec<(StreamId, Seq)>, Status> {
     let status: rankcast_protocol::status::Status = serde_json::from_str(&crate::calls::status(node).await?)
         .map_err(|error| Status::internal(error.to_string()))?;
     let mesh = node.mesh();
@@ -87,6 +97,8 @@ async fn reached(node: &Handle) -> Result<Vec<(StreamId, Seq)>, Status> {
             .nodes
             .iter()
             .filter(|node| !node.unheard && matches!(node.role, Role::Source | Role::Keeper));
+        let heard =
+            heard.filter(|node| node.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < within));
         let standings = heard.filter_map(|node| Some((node.role, node.streams.get(&stream.name)?)));
         let live =
             |role| standings.clone().filter(|(own, it)| *own == role && it.state == State::Live).count();

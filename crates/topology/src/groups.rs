@@ -30,15 +30,25 @@ pub(crate) fn compile(
     node.groups.iter().map(group).collect()
 }
 
-/// Fills in when each stream's groups last changed. A new group, or a receiver that comes or goes, misdirects nothing.
+/// Fills in when each stream's groups last changed. A new group, or a receiver that goes, misdirects nothing.
 pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
+    // A receiver that is renamed gets a new id, and keeps its badge.
+    let bearers = topology.bearers();
+    let present = |id| {
+        if topology.nodes.contains_key(&id) { Some(id) } else { bearers.get(&previous.badge(id)?).copied() }
+    };
     let since = |&stream| {
-        let members = |version: &Topology, group| {
-            let takes = |id: &NodeId| topology.carries(*id, stream) && previous.carries(*id, stream);
-            Vec::from_iter(version.extensions.groups.get(group).into_iter().flatten().copied().filter(takes))
-        };
-        let mut groups = previous.extensions.groups.keys();
-        let has_changed = groups.any(|group| members(previous, group) != members(topology, group));
+        let takers = BTreeSet::from_iter(
+            previous.receivers(stream).filter_map(present).filter(|&id| topology.carries(id, stream)),
+        );
+        let has_changed = previous.extensions.groups.iter().any(|(group, before)| {
+            let now = topology.extensions.groups.get(group).into_iter().flatten().copied();
+            let before = BTreeSet::from_iter(before.iter().copied().filter_map(present));
+            !before
+                .into_iter()
+                .filter(|id| takers.contains(id))
+                .eq(now.filter(|&id| topology.carries(id, stream)))
+        });
         Some((stream, if has_changed { topology.version } else { previous.grouped_since(stream) }))
             .filter(|&(_, version)| version > 0 && topology.format >= Format::Five)
     };
@@ -163,11 +173,28 @@ mod tests {
         let (usual, joined) = (sample([&["a"], &[], &[]]), sample([&["a"], &[], &["a"]]));
         let first = usual.mesh();
         assert_eq!(since(&sample([&["a"], &["new"], &[]]).after(&first)), [0, 0]);
+        let mut renamed = sample([&[], &[], &[]]);
+        renamed.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().name = "new".into();
+        renamed
+            .draft
+            .links
+            .iter_mut()
+            .flat_map(|link| &mut link.ends)
+            .filter(|end| *end == "x")
+            .for_each(|end| *end = "new".into());
+        assert_eq!(since(&renamed.after(&first)), [2, 2]);
         let other = joined.after(&joined.after(&first));
         assert_eq!(since(&other), [0, 2]);
         let merged =
             usual.draft.sign(Some(&usual.after(&first).merged_with(&other)), &Sample::key("operator"));
         assert_eq!(since(&merged.unwrap())[1], 4);
+    }
+
+    #[test]
+    fn a_new_receiver_changes_the_groups_that_it_joins() {
+        let mut grown = sample([&["a"], &[], &[]]).receiver("new", &["r"]);
+        grown.draft.nodes.last_mut().unwrap().groups = vec!["a".into()];
+        assert_eq!(grown.after(&sample([&["a"], &[], &[]]).mesh()).grouped_since(StreamId(0)), 2);
     }
 
     #[test]

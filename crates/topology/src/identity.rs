@@ -63,6 +63,11 @@ impl Topology {
         Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
     }
 
+    /// Its receivers, by their badges.
+    pub fn bearers(&self) -> BTreeMap<Badge, NodeId> {
+        self.nodes.keys().filter_map(|&id| Some((self.badge(id)?, id))).collect()
+    }
+
     /// The badge of the receiver that has an id, or that had it before it was removed or renamed.
     pub fn badge_once_of(&self, id: NodeId) -> Option<Badge> {
         self.badge(id).or_else(|| *self.extensions.identities.former.get(&id)?)

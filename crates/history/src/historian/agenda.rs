@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -135,7 +136,9 @@ impl Agenda {
                 Task::Follow(source) if mesh.carries(source, id) => {
                     (job, source, Question::Commits(stream.head..Seq::MAX))
                 }
-                Task::Backfill if let Some(seqs) = stream.holes.first().cloned().or(newest) => {
+                Task::Backfill
+                    if let Some(seqs) = stream.hole(mesh.keepers_and_spares(id).count()).or(newest) =>
+                {
                     let keepers = Vec::from_iter(mesh.keepers_and_spares(id));
                     (job, keepers[stream.turn % keepers.len()], Question::Commits(seqs))
                 }
@@ -195,6 +198,11 @@ impl Agenda {
 }
 
 impl Stream {
+    /// The hole to ask about. One that none of so many `keepers` can fill gives way to the next.
+    fn hole(&self, keepers: usize) -> Option<Range<Seq>> {
+        self.holes.iter().nth((self.turn / keepers).checked_rem(self.holes.len())?).cloned()
+    }
+
     /// Returns whether an answer was news, and whether its task has nothing left to ask until the head moves.
     fn learn(&mut self, ended: &Ended) -> (bool, bool) {
         match (ended.job.1, &ended.question, &ended.answer) {
@@ -225,6 +233,13 @@ mod tests {
     use rankcast_topology::Sample;
 
     use super::*;
+
+    #[test]
+    fn a_hole_that_no_keeper_fills_gives_way_to_the_next() {
+        let asked =
+            |turn| Stream { holes: [2..5, 9..12].into(), turn, ..Stream::default() }.hole(3).unwrap().start;
+        assert_eq!([0, 2, 3, 6].map(asked), [2, 2, 9, 2]);
+    }
 
     #[test]
     fn receivers_are_asked_in_rounds_and_each_about_all_its_streams_at_once() {

@@ -199,6 +199,7 @@ impl Store {
             marked: self.marked.clone(),
             takes: receivers.map(|(&id, node)| (id, node.takes.clone())).collect(),
             since,
+            version: mesh.version,
         };
         segment::write(&Label::Opening, &Block::Opening(opening))
     }
@@ -272,7 +273,8 @@ mod tests {
                 hash: Hash::default(),
                 to: Default::default(),
             };
-            let commit = |first| encode(&Commit { first, source, wall: first, batches: vec![entry] });
+            let commit =
+                |first| encode(&Commit { first, source, wall: first, batches: vec![entry], version: None });
             store.commits(&me, stream, Vec::from_iter(seq.checked_sub(100).map(commit)), out);
             for action in out.actions.drain(..) {
                 let Action::Disk(request) = action else { panic!("{action:?}") };

@@ -1,6 +1,9 @@
 //! A keeper's answers, for batches whose source has died or forgotten them.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use rangemap::RangeSet;
 use rankcast_topology::{NodeId, StreamId, Topology};
@@ -29,6 +32,8 @@ pub struct Backfill {
     /// The first number of the read that is under way.
     reading: Option<Seq>,
     reads: Budget,
+    /// The topology versions that this run has taken up, by the wall clock then.
+    versions: BTreeMap<u64, u64>,
 }
 
 /// A stretch of the log that is being read.
@@ -44,26 +49,41 @@ struct Scan {
 impl Backfill {
     /// A keeper's for one stream.
     pub fn new(topology: &Topology, stream: StreamId) -> Self {
-        Self { stream, scans: VecDeque::new(), reading: None, reads: budget(topology, stream) }
+        Self {
+            stream,
+            scans: VecDeque::new(),
+            reading: None,
+            reads: budget(topology, stream),
+            versions: BTreeMap::new(),
+        }
     }
 
     /// Moves to a newer topology.
-    pub fn set_mesh(&mut self, topology: &Topology) {
+    pub fn set_mesh(&mut self, topology: &Topology, wall: u64) {
+        self.versions.insert(wall, topology.version);
         self.reads = budget(topology, self.stream);
     }
 
-    /// The answer, unless it needs a read first. No keeper has the batches that are `lost`.
-    pub fn answer(&mut self, ask: &Ask, log: Option<Extent>, lost: &[Range<Seq>]) -> Option<Answer> {
+    /// The answer, unless it needs a read first. No keeper has the batches that are `lost`, and those that are `away` must be
+    /// asked for again.
+    pub fn answer(
+        &mut self,
+        ask: &Ask,
+        log: Option<Extent>,
+        lost: &[Range<Seq>],
+        away: &[Range<Seq>],
+    ) -> Option<Answer> {
         let (Question::Commits(seqs), Some(log)) = (&ask.question, log) else { return Some(NOTHING) };
-        let absent = RangeSet::from_iter(log.voids.iter().chain(lost).filter(|run| !run.is_empty()).cloned());
+        let mut absent =
+            RangeSet::from_iter(log.voids.iter().chain(lost).filter(|run| !run.is_empty()).cloned());
         let first = seqs.start.max(log.oldest);
-        let held = absent.get(&first).map_or(first, |run| run.end)..seqs.end.min(log.next);
-        let answer = |end, commits| {
-            Some(Answer::Commits { covers: seqs.start..end, commits, restarts: restarts(&log) })
+        let kept = absent.get(&first).map_or(first, |run| run.end)..seqs.end.min(log.next);
+        let answer = |covers, commits| Some(Answer::Commits { covers, commits, restarts: restarts(&log) });
+        absent.extend(away.iter().filter(|run| !run.is_empty()).cloned());
+        let Some(held) = absent.gaps(&kept).next().filter(|_| !kept.is_empty()) else {
+            return answer(seqs.start..kept.start, Vec::new());
         };
-        let Some(held) = absent.gaps(&held).next().filter(|_| !held.is_empty()) else {
-            return answer(held.start, Vec::new());
-        };
+        let from = if held.start == kept.start { seqs.start } else { held.start };
 
         let begun =
             self.scans.iter().position(|scan| (scan.read.start..=scan.read.end).contains(&held.start));
@@ -77,7 +97,7 @@ impl Backfill {
         }
         self.scans.push_back(scan);
         self.scans.drain(..self.scans.len().saturating_sub(MAX_SCANS));
-        read.and_then(|(covers, commits)| answer(covers.end, commits))
+        read.and_then(|(covers, commits)| answer(from..covers.end, commits))
     }
 
     /// The numbers to read from the log. Each read must be answered with [`Self::read_done`].
@@ -97,7 +117,13 @@ impl Backfill {
         let Some(scan) = self.scans.iter_mut().find(is_for) else { return };
         for (flight, source) in flights.iter().zip(sources) {
             if flight.header().seqs().contains(&scan.read.end) {
-                scan.commits.push(flight, source, flight.header().wall);
+                let wall = flight.header().wall;
+                scan.commits.push(
+                    flight,
+                    source,
+                    wall,
+                    self.versions.range(..wall).next_back().map(|it| *it.1),
+                );
                 scan.read.end = flight.header().seqs().end;
             }
         }
@@ -121,10 +147,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn batches_that_no_keeper_has_hold_up_no_later_ones() {
+    fn batches_that_are_lost_or_away_hold_up_no_later_ones() {
         let mut backfill = Backfill::new(&Sample::new().stream("s", &["r"]).mesh(), StreamId(0));
         let ask = Ask { id: 0, room: 4096, is_patient: false, question: Question::Commits(10..30) };
-        backfill.answer(&ask, Some(Extent { oldest: 1, next: 40, voids: Vec::new() }), &[10..12, 20..21]);
-        assert_eq!(backfill.next_read(Time(0)), Some(12..20));
+        backfill.answer(
+            &ask,
+            Some(Extent { oldest: 1, next: 40, voids: Vec::new() }),
+            &[10..12, 20..21],
+            &[12..14, 25..26],
+        );
+        assert_eq!(backfill.next_read(Time(0)), Some(14..20));
     }
 }

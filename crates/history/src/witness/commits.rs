@@ -22,8 +22,8 @@ pub struct Commits {
 }
 
 impl Commits {
-    /// Notes a flight, with the source that committed it, and its wall clock then.
-    pub fn push(&mut self, flight: &Flight, source: NodeId, wall: u64) {
+    /// Notes a flight, with the source that committed it, and its wall clock and topology version then.
+    pub fn push(&mut self, flight: &Flight, source: NodeId, wall: u64, version: Option<u64>) {
         let batches = Vec::from_iter(flight.generations().flat_map(|generation| {
             let own_hash =
                 matches!(generation.info().content, Content::Batch(_)).then_some(generation.info().hash);
@@ -44,7 +44,7 @@ impl Commits {
                     (is_another.then(|| info.publisher.clone()), batch.payload().len() as u32);
                 Entry { publisher, request: info.request, bytes, hash: *hash, to: info.to.clone() }
             });
-            let commit = encode(&Commit { first, source, wall, batches: entries.collect() });
+            let commit = encode(&Commit { first, source, wall, batches: entries.collect(), version });
             self.bytes += commit.len();
             // A copy has no spare capacity.
             self.commits.push_back((first..first + batches.len() as u64, Bytes::copy_from_slice(&commit)));

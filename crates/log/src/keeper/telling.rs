@@ -54,7 +54,7 @@ impl Replica {
             doubt: self.tenure.doubt.as_ref().map(|doubt| doubt.id),
             doubts: self.peers.values().filter_map(|peer| peer.doubt).collect(),
             invites: false,
-            least_version: group.mesh.sealed_since(group.id).max(group.mesh.grouped_since(group.id)),
+            sealed_since: group.mesh.sealed_since(group.id),
         }
     }
 
@@ -96,6 +96,7 @@ impl Replica {
                 report,
                 Some(news),
                 Tail(MoreNews {
+                    grouped_since: Some(group.mesh.grouped_since(group.id)).filter(|&version| version > 0),
                     stand_in,
                     lost: some_runs(&self.stock.lost(), out.now),
                     away: self.stock.away(),

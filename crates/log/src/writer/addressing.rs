@@ -9,11 +9,19 @@ pub struct Addressing {
     stream: StreamId,
     /// It is made when it is first needed.
     directory: Option<Directory>,
+    /// Whether the keepers know that this version's groups have been changed.
+    pub has_stale_groups: bool,
 }
 
 impl Addressing {
     pub fn new(mesh: &Mesh, stream: StreamId) -> Self {
-        Self { mesh: mesh.clone(), stream, directory: None }
+        Self { mesh: mesh.clone(), stream, directory: None, has_stale_groups: false }
+    }
+
+    /// Whether these names have to wait for a later version.
+    pub fn must_wait(&self, names: &[String]) -> bool {
+        self.has_stale_groups
+            && names.iter().any(|name| self.mesh.extensions.groups.contains_key(&name.trim().to_lowercase()))
     }
 
     pub fn resolve(&mut self, names: &[String]) -> Result<Addressees, String> {

@@ -17,8 +17,8 @@ pub struct Belonging {
     dismissed_by: u64,
     /// The last version under which one beyond a fork has overruled it.
     overruled_under: u64,
-    /// The latest version in which a keeper knows the stream to have been sealed, or its keys or groups changed.
-    least_version: u64,
+    /// The latest version in which a keeper knows the stream to have been sealed, or its keys changed.
+    sealed_since: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
     /// Whether that was so in this run, and whether the keepers had long had none when they promised its epoch.
@@ -31,8 +31,8 @@ pub struct Belonging {
 }
 
 impl Belonging {
-    pub fn note_least_version(&mut self, version: u64) {
-        self.least_version = self.least_version.max(version);
+    pub fn note_sealing(&mut self, version: u64) {
+        self.sealed_since = self.sealed_since.max(version);
     }
 
     pub fn note_promises<'a>(&mut self, mut all: impl Iterator<Item = &'a Terms> + Clone, now: Time) {
@@ -88,13 +88,11 @@ impl Writer {
         })
     }
 
-    /// Why it takes no batch, if that would reach those who have been shut out or have left a group since its version.
-    pub(super) fn stale_topology(&self) -> Option<String> {
-        let version = self.belonging.least_version;
+    /// Why it takes no batch, if those who have been shut out since its version could read that.
+    pub(super) fn stale_sealing(&self) -> Option<String> {
+        let version = self.belonging.sealed_since;
         (version > self.group.mesh.version).then(|| {
-            format!(
-                "this source waits for topology version {version}, which has the stream's keys and groups"
-            )
+            format!("this source waits for topology version {version}, which has the sealed stream's key")
         })
     }
 
@@ -104,6 +102,12 @@ impl Writer {
         if version <= self.group.mesh.version || until <= now {
             self.expiry.advance(&self.group, now);
         }
+    }
+
+    /// Whether every quorum has a keeper that knows of a later change of groups than this source does.
+    pub(super) fn has_stale_groups(&self, now: Time) -> bool {
+        let own = self.group.mesh.grouped_since(self.group.id);
+        self.lead().is_some_and(|lead| self.reports.have_regrouped(own, &lead.pipeline.electorate, now))
     }
 
     /// Its topology's version, once it has committed all that was numbered under earlier ones.

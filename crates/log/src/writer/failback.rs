@@ -84,7 +84,7 @@ impl Writer {
     pub(super) fn is_called_back(&self, now: Time) -> bool {
         let is_home = |it: StandIn| it.home == self.group.me && Some(it.epoch) >= self.reports.opening;
         self.failback.awaited.is_some()
-            && self.stale_topology().is_none()
+            && self.stale_sealing().is_none()
             && self.failover.is_well(now)
             && self.reports.present(now, |keeper, _| self.reports.stand_in(keeper).is_some_and(is_home))
     }

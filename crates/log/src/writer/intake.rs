@@ -227,6 +227,10 @@ impl Intake {
             Ask::Publish { batch, to, resumes, repeats, made, .. } => {
                 // A repeat keeps the addressees that it was committed with, and its names may have gone since.
                 let (batch, refusal) = match self.addressing.resolve(&to) {
+                    _ if self.addressing.must_wait(&to) => {
+                        let reason = "this source lacks the topology that has changed the groups. If the topology has forked, merge it";
+                        (batch, Some((not_sent(reason.into(), true), 0)).filter(|_| !repeats))
+                    }
                     Ok(addressees) => (batch.addressed(addressees), None),
                     Err(reason) => (batch, Some((not_sent(reason, false), 0)).filter(|_| !repeats)),
                 };

@@ -121,6 +121,13 @@ impl Reports {
         self.more.insert(keeper, more);
     }
 
+    /// Whether every quorum has a keeper whose groups were changed after a `version`.
+    pub fn have_regrouped(&self, version: u64, of: &Electorate, now: Time) -> bool {
+        let is_later = |more: &MoreNews| more.grouped_since > Some(version);
+        self.more.values().any(is_later)
+            && !self.is_quorum(of, now, |keeper, _| !self.more.get(&keeper).is_some_and(is_later))
+    }
+
     /// See [`rankcast_wire::charter::LogStatus::copying`].
     pub fn copying(&self, now: Time) -> BTreeMap<NodeId, Vec<NodeId>> {
         self.recent(now)

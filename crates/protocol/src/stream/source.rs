@@ -19,7 +19,7 @@ use crate::{
 };
 
 pub struct Source {
-    me: Identity,
+    pub(super) me: Identity,
     pub(super) writer: Writer,
     /// The flights that receipts and the history have yet to hear of.
     pub(super) commits: Vec<Flight>,

@@ -102,7 +102,7 @@ impl Host for Source {
         for flight in self.commits.drain(..) {
             tally.committed(&flight, out.now);
             if desk.is_watched() {
-                commits.push(&flight, flight.header().signer, out.wall);
+                commits.push(&flight, flight.header().signer, out.wall, Some(self.me.mesh.version));
             }
         }
         let has_expired = |seq| {
@@ -157,7 +157,10 @@ impl Host for Keeper {
 
     fn pump(&mut self, (forwarder, desk, ()): &mut Parts<Self>, out: &mut Outbox) {
         forwarder.pump(out);
-        desk.pump(|ask| self.backfill.answer(ask, self.log.extent(), &self.log.lost()), out);
+        desk.pump(
+            |ask| self.backfill.answer(ask, self.log.extent(), &self.log.lost(), &self.log.away()),
+            out,
+        );
         self.read_for_backfill(out);
     }
 }

@@ -114,7 +114,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     for it in &reach.open_ends {
         eprintln!(
-            "It has no record of {}/{} or the numbers after it, and cannot tell whether they were used: it does not hear that log, or the log was restarted there.",
+            "It has no record of {}/{} or the numbers after it, and cannot tell whether they were used: it does not hear that log, or the log was restarted or deleted there.",
             it.stream, it.first
         );
     }

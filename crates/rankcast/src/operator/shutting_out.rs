@@ -54,9 +54,11 @@ pub fn check_in_effect(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> 
 }
 
 /// Fails if a batch that was under way could yet be committed to a group as it was before. It is signed with its
-/// addressees, and whoever writes next may commit it. A source of release 0.5.0 does not say when that is over.
+/// addressees, and whoever writes next may commit it. Sources and monitors of release 0.5.0 do not say when that is over.
 pub fn check_committed(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> Result<()> {
-    for log in logs(nodes, before, next) {
+    let is_old =
+        |node: &NodeStatus| node.role == Role::Monitor && node.version.is_some() && !node.knows(Format::Six);
+    for log in logs(nodes, before, next).filter(|_| !nodes.iter().any(is_old)) {
         let version = next.grouped_since(log.stream);
         let has_committed = |node: &NodeStatus| {
             node.log.as_ref().is_some_and(|log| log.committed_version >= Some(version))
@@ -108,6 +110,13 @@ impl Log<'_> {
     /// A source that lacks a version needs a quorum that lacks it too, since any other keeper tells it to wait.
     fn old_quorum(&self, version: u64) -> Option<String> {
         self.is_in_doubt(version).then_some(())?;
+        // Keepers tell a source only a number, which one beyond a fork may have too.
+        let is_beyond = |node: &&&NodeStatus| {
+            node.role == Role::Source && node.version >= Some(version) && !self.has(node, version)
+        };
+        if let Some(source) = self.members.iter().find(is_beyond) {
+            return Some(format!("{} has a version from beyond a fork", source.name));
+        }
         let listed =
             Vec::from_iter(self.next.streams[&self.stream].keepers.iter().map(|&id| self.next.node_name(id)));
         let era = self.next.streams[&self.stream].era;
@@ -136,8 +145,8 @@ mod tests {
 
     use super::*;
 
-    /// Whether a key of version 2 counts as in effect at version 3, if only the `lacking` nodes report version 1.
-    fn is_in_effect(seats: [&str; 3], lacking: &[&str], alarms: &[&str]) -> bool {
+    /// Whether a key of version 2 counts as in effect at version 3, if all but the `lacking` nodes report version 2.
+    fn is_in_effect(seats: [&str; 3], lacking: &[(&str, u64)], alarms: &[&str]) -> bool {
         let mut sample = Sample::new().stream("s", &["r"]).spare("spare", &["r"]);
         let first = sample.mesh();
         sample.draft.streams[0].sealed = true;
@@ -145,7 +154,8 @@ mod tests {
         let runs = serde_json::Map::from_iter(seats.map(|name| (name.into(), 1.into())));
         let status = |node: &rankcast_topology::Node| {
             json!({
-                "name": node.name, "role": node.role, "version": if lacking.contains(&&*node.name) { 1 } else { 2 },
+                "name": node.name, "role": node.role,
+                "version": lacking.iter().find(|it| it.0 == node.name).map_or(2, |it| it.1),
                 "unheard": false, "counters": {}, "rates": {}, "streams": {}, "alarms": alarms,
                 "log": {"era": 0, "runs": {}, "seats": [{"need": 2, "runs": runs}]},
             })
@@ -156,9 +166,14 @@ mod tests {
 
     #[test]
     fn a_spare_counts_towards_a_quorum_under_the_earlier_key_only_if_it_has_a_seat() {
-        let lacking = ["s", "s-k1", "spare"];
+        let lacking = ["s", "s-k1", "spare"].map(|name| (name, 1));
         assert!(is_in_effect(["s-k1", "s-k2", "s-k3"], &lacking, &[]));
         assert!(!is_in_effect(["s-k1", "s-k2", "spare"], &lacking, &[]));
+    }
+
+    #[test]
+    fn a_source_with_another_version_of_the_same_number_is_not_held_back_by_its_keepers() {
+        assert!(!is_in_effect(["s-k1", "s-k2", "s-k3"], &[("s", 3)], &[]));
     }
 
     #[test]

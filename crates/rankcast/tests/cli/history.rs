@@ -60,3 +60,16 @@ fn an_export_does_not_take_a_standbys_word_for_where_the_log_ends() {
     eventually("the standby to be heard", || grid.ok("status monitor --json").contains("\"standby\""));
     assert!(grid.run("audit monitor", b"").err.contains("no record of north/1 or the numbers after it"));
 }
+
+#[test]
+fn an_export_up_to_now_accounts_for_the_latest_batch() {
+    let grid = Grid::running();
+    for seq in 1..=3 {
+        grid.publish("a");
+        grid.publish("b");
+        let (run, last) = (grid.run("audit monitor --to now", b""), 2 * seq);
+        let is_listed =
+            run.err.contains(&format!(" to {last},")) || run.err.contains("or the numbers after it");
+        assert!(is_listed || String::from_utf8(run.out).unwrap().contains(&format!("\nnorth,{last},")));
+    }
+}

@@ -410,6 +410,25 @@ async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_
 
 #[test]
 #[ignore = "needs a release's binary"]
+fn groups_change_through_the_releases_monitor_once_the_log_is_upgraded() {
+    let (mut grid, today) = released_mesh();
+    // Release 0.4.0 has no groups.
+    if grid.ok("--version").contains("0.4.0") {
+        return;
+    }
+    grid.binary = today;
+    grid.kill(LOG);
+    grid.start(LOG);
+    for (from, to) in
+        [("name = \"receiver-1\"\n", "name = \"receiver-1\"\ngroups = ['east']\n"), ("'east'", "'west'")]
+    {
+        grid.edit("topology.toml", from, to);
+        grid.ok("topology apply --yes --all --wait 20s");
+    }
+}
+
+#[test]
+#[ignore = "needs a release's binary"]
 fn apply_takes_a_sealed_streams_key_from_an_operator_whom_the_release_left_with_it() {
     let (mut grid, today) = released_mesh();
     // Release 0.4.0 seals no stream.

@@ -292,3 +292,21 @@ fn a_source_that_missed_a_change_of_groups_commits_nothing_until_it_has_that_ver
     grid.offer("s", 1, &["east"], None);
     assert!(grid.wait(1).iter().any(|it| matches!(it, Answer::Outcome(Outcome::Committed(_)))));
 }
+
+#[test]
+fn a_change_of_groups_beyond_a_fork_holds_up_only_groups_batches_and_only_from_most_keepers() {
+    let common = with_east(sample(Format::Six), "x");
+    let other = with_east(sample(Format::Six), "y");
+    let far = other.after(&common.after(&common.mesh()));
+    let mut grid = Grid::new(common.mesh());
+    grid.apply(common.receiver("new", &["r"]).after(&grid.mesh));
+    for (request, keeper) in [(1, "s-k1"), (3, "s-k2")] {
+        grid.world.kill(grid.id(keeper));
+        grid.world.install(grid.id(keeper), Sample::key(keeper), far.clone());
+        grid.world.start(grid.id(keeper));
+        grid.wait(8);
+        assert!(grid.is_committed("s", request, &["x"], None));
+        grid.offer("s", request + 1, &["east"], None);
+        assert_eq!(matches!(grid.wait(1)[..], [Answer::Outcome(Outcome::Committed(_))]), keeper == "s-k1");
+    }
+}

@@ -280,3 +280,25 @@ fn the_unrecorded_last_batches_before_a_restart_of_the_log_are_listed() {
     let (records, found) = export(&mut rig);
     assert_eq!((records.len(), found.lacking), (5, vec![("s".into(), 6..16)]));
 }
+
+#[test]
+fn a_reused_name_or_a_deleted_stream_hides_nobody_who_missed_a_batch() {
+    let with = |streams: &[&str], receivers: &[&str]| {
+        let sample = streams.iter().fold(Sample::new(), |it, name| it.stream(name, &["r"]));
+        receivers.iter().fold(sample.attach("m", Role::Monitor, &["r"]), |it, name| it.receiver(name, &["r"]))
+    };
+    let mut rig = Rig::new(&with(&["s", "t"], &["x", "y"]));
+    ["x", "y"].iter().for_each(|name| rig.world.kill(rig.id(name)));
+    rig.offer();
+    rig.wait(3000);
+    let mut rows_after = |sample| {
+        rig.change(&sample, "operator");
+        rig.wait(1000);
+        let (records, found) = export(&mut rig);
+        assert!(found.open_ends.contains(&("s".into(), 2)));
+        Vec::from_iter(records[0].receivers.iter().map(|it| it.receiver.clone()))
+    };
+    assert_eq!(rows_after(with(&["s", "t"], &["x"])), ["x", "y"]);
+    assert_eq!(rows_after(with(&["s", "t"], &["x", "y"])), ["x", "y", "y"]);
+    assert_eq!(rows_after(with(&["t"], &["x", "y"])), ["x", "y"]);
+}

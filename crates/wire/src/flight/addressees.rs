@@ -7,11 +7,7 @@
 //! Ids are short, but another topology may have given them to other receivers. So the [`Meaning`] says whom
 //! they stand for. Release 0.5.0 wrote none, and reads no further than the ids.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use rankcast_topology::{Badge, Format, NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -146,9 +142,7 @@ impl Addressees {
                 && !topology.nodes.keys().any(|&id| meaning.tags_otherwise(id, &ids, topology))
         };
         let is_sure = meaning.agrees(others, topology).unwrap_or_else(is_undoubted);
-        let bearers = std::cell::LazyCell::new(|| {
-            BTreeMap::from_iter(topology.nodes.keys().filter_map(|&id| Some((topology.badge(id)?, id))))
-        });
+        let bearers = std::cell::LazyCell::new(|| topology.bearers());
         let find = |(id, badge)| match topology.badge(id) {
             Some(own) if own == Badge(badge) => Some(id),
             _ => bearers

@@ -1,0 +1,16 @@
+# The history's rows were wrong after renamings and deletions
+
+**Found by** testers (models) of the clients, the log and the operator's tools, on real processes. The first four came with this release's own fixes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A renamed receiver's old commands showed as never having reached their addressee. | Its times stayed under its old id, and the addressee was its new one. | A row is judged by the present id of its badge. |
+| A new machine under an old name hid the old one's missed command. | Rows were joined by name too. | Only badges join them. |
+| A receiver that was deleted while the monitor was off missed every later batch. | It counted until the monitor learnt of that. | Records carry the topology version of their time. A keeper that has restarted since does not know it, and then the row stays. |
+| Batches that only an absent keeper holds held up all later records. | They were asked for first, again and again. | A keeper answers with what follows them, and the monitor takes its holes in turn. |
+| A renamed stream lost the rows of those who missed a batch, and gave no open end. | Only today's streams counted. | The history notes each stream's deletion. |
+| `audit --to now` left out the latest batches with no word. | It went by a status of up to 2 s ago. | It waits for one from after the end of its span. |
+
+**Tests.** The last ones in `crates/sim/tests/mesh/history.rs`, `crates/rankcast/tests/cli/history.rs` and `crates/history/tests/search.rs`, and that of `backfill.rs`.
+
+**Cost.** 2 B for each commit, and up to 4 s for an export up to now.
