@@ -10,4 +10,4 @@
 
 **What is left.** A position beyond the head is refused only once the log has answered. That takes a stream in which the name has no position.
 
-**Cost.** A field in `AcknowledgeRequest`. A start with a fallback takes one more round trip.
+**Cost.** A field in `AcknowledgeRequest`. A start with a fallback takes one more round trip. At first it also connected in turn, and a tester (a model) then got a false `silent` at each start over a round trip of 0.48 s. Only that tester's script covers this.

@@ -4,10 +4,8 @@
 
 **Cause.** After a crash, a subscriber cuts its file back, which could delete another's lines. So each took its file alone.
 
-**Fix.** Only half a line need ever be cut while each batch is one line. Such subscribers share the lock, write in turns, and cut off half a line that another has left. Any other still takes the file alone.
+**A failed attempt,** in de2b98d9. Only half a line need ever be cut while each batch is one line. Such subscribers shared the lock, wrote in turns, and cut off half a line that another had left.
+A tester (a model) killed one in a write, and then started the other. That could not tell the half line from another program's text, so it joined its batch to it, for good. One that was paused in its turn also stalled the other.
+A false command is worse than a refusal, so I undid it.
 
-**Test.** `cli/outputs.rs`: `two_subscribers_append_lines…` and `a_file_is_not_shared…`.
-
-**What is left.** Batches of several lines, `raw` and `framed` cannot share a file, as nothing in it shows whose bytes a power cut has left unfinished.
-
-**Cost.** The second subscriber starts 0.4 s later. One that is paused within a write holds up the other.
+**Test.** The expected failure is `cli/consumer_limits.rs`: `two_subscribers_with_positions_append_to_one_file`.

@@ -203,12 +203,26 @@ impl Run {
 
     /// Rule 1: takes the name at a receiver that has yet to accept the run, unless it refuses any `starts`.
     pub async fn claim(&self, receiver: usize, starts: Vec<proto::Start>) -> Result<(), Error> {
+        self.claim_after(async {}, receiver, starts).await
+    }
+
+    async fn claim_after(
+        &self,
+        turn: impl Future<Output = ()>,
+        receiver: usize,
+        starts: Vec<proto::Start>,
+    ) -> Result<(), Error> {
         if self.is_accepted(receiver) {
             return Ok(());
         }
         let late = |_| Err(self.receivers[receiver].0.unreachable("it gave no answer"));
         let request = proto::AcknowledgeRequest { starts, ..Default::default() };
-        let claimed = timeout(TO_ACCEPT, self.call(receiver, request)).await.unwrap_or_else(late);
+        let call = async {
+            self.client(receiver).await?;
+            turn.await;
+            self.call(receiver, request).await
+        };
+        let claimed = timeout(TO_ACCEPT, call).await.unwrap_or_else(late);
         match (&mut self.state().contacts[receiver], claimed) {
             (Contact::Accepted(_), _) | (_, Ok(())) => Ok(()),
             (contact, Err(error)) => {
@@ -226,15 +240,19 @@ impl Run {
         starts: Vec<proto::Start>,
     ) -> Result<Vec<Result<proto::Consumer, Error>>, Error> {
         let (mut claims, began) = (JoinSet::new(), Instant::now());
-        self.claim(first, starts).await?;
-        for receiver in self.receivers() {
+        let (go, may_go) = tokio::sync::watch::channel(false);
+        for receiver in self.receivers().filter(|&receiver| receiver != first) {
             // A receiver that has just been found lost is not waited for a second time.
             if !matches!(self.state().contacts[receiver], Contact::Failed(at, Error::Unavailable(_)) if began < at + RETRY)
             {
-                let run = self.clone();
-                claims.spawn(async move { run.claim(receiver, Vec::new()).await });
+                let (run, mut may_go) = (self.clone(), may_go.clone());
+                // Connecting takes most of the round trips, so it need not wait.
+                let turn = async move { _ = may_go.wait_for(|&may_go| may_go).await };
+                claims.spawn(async move { run.claim_after(turn, receiver, Vec::new()).await });
             }
         }
+        self.claim(first, starts).await?;
+        go.send_replace(true);
         while claims.join_next().await.is_some() {}
         let answer = |contact: &Contact| match contact {
             Contact::Accepted(kept) => Ok(kept.clone()),

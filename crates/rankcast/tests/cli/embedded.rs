@@ -7,7 +7,7 @@ use rankcast_embed::{Delivery, Receiver, Start};
 use tokio::time::timeout;
 
 use crate::{
-    grid::{Grid, PATIENCE},
+    grid::{Grid, PATIENCE, eventually},
     taken::{confirmer, has},
 };
 
@@ -24,7 +24,13 @@ async fn a_reader_that_restarts_with_its_receiver_misses_and_repeats_nothing_whi
     let (mut start, mut next) = (Start::Oldest, 1);
     let faults = ["relay-1", "source-1", "relay-1 relay-2", "keeper-1", "source-1 relay-2"];
     for (round, nodes) in (0..).zip(faults) {
-        let receiver = Receiver::start(grid.path("receiver-1")).unwrap();
+        // Another test's child holds the last receiver's lock and port, from its fork until its exec.
+        let mut started = None;
+        eventually("its start", || {
+            started = Receiver::start(grid.path("receiver-1")).inspect_err(|cause| eprintln!("{cause}")).ok();
+            started.is_some()
+        });
+        let receiver = started.unwrap();
         let mut feed = receiver.feed([("north", start)]).unwrap();
         for seq in 40 * round + 1..=40 * round + 40 {
             publisher.send(payload(seq).into(), None).await.map(drop).unwrap();

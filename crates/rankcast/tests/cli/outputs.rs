@@ -1,8 +1,8 @@
-//! `subscribe --position` with a pipe that is read late, and a file that is shared.
+//! `subscribe --position` with a pipe that is read late.
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::Read,
     process::{Command, Stdio},
 };
 
@@ -55,41 +55,4 @@ fn a_subscriber_whose_reader_has_gone_says_what_will_not_come_again() {
         subscriber.0.try_wait().unwrap().is_some()
     });
     assert!(grid.read("notices").contains("/north/2, which will not come again"), "{}", grid.read("notices"));
-}
-
-fn output(grid: &Grid) -> fs::File {
-    fs::File::options().create(true).append(true).open(grid.path("out")).unwrap()
-}
-
-fn append(grid: &Grid, rest: &str) -> Running {
-    Running(grid.command(&format!("{SUBSCRIBE} {rest}")).stdout(output(grid)).spawn().unwrap())
-}
-
-#[test]
-fn two_subscribers_append_lines_to_one_file_and_neither_joins_the_others_half_line() {
-    let grid = Grid::running();
-    grid.publish("a");
-    let _first = append(&grid, "first");
-    eventually("its line", || grid.read("out") == "a\n");
-    let second = append(&grid, "second");
-    grid.publish("b");
-    eventually("their lines", || grid.read("out").len() == 8);
-    drop(second);
-    let whole = grid.read("out");
-    output(&grid).write_all(b"hal").unwrap();
-    grid.publish("c");
-    eventually("the next line", || grid.read("out").ends_with("c\n"));
-    assert_eq!(grid.read("out"), whole + "c\n");
-}
-
-#[test]
-fn a_file_is_not_shared_where_a_lines_end_does_not_show_that_a_batch_is_whole() {
-    let grid = Grid::running();
-    grid.publish("a");
-    let _first = append(&grid, "first");
-    eventually("its line", || grid.read("out") == "a\n");
-    assert_eq!(append(&grid, "second --format framed").wait().code(), Some(1));
-    grid.pipe("publish source-1 --timeout 50s", b"two\nlines\n");
-    eventually("its lines", || grid.read("out").ends_with("lines\n"));
-    assert_eq!(append(&grid, "second").wait().code(), Some(1));
 }

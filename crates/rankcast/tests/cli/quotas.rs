@@ -122,11 +122,13 @@ async fn one_clients_idle_connections_leave_a_node_descriptors() {
     .unwrap();
     for socket in ["api.sock", rankcast_client::transport::RING_SOCKET_FILE] {
         let path = rankcast_client::transport::ShortPath::new(&grid.path("receiver-1").join(socket)).unwrap();
-        let mut idle =
-            Vec::from_iter((0..420).map(|_| std::os::unix::net::UnixStream::connect(&path).unwrap()));
-        let mut last = idle.pop().unwrap();
-        last.set_read_timeout(Some(PATIENCE)).unwrap();
-        std::io::copy(&mut last, &mut std::io::sink()).expect("the last is turned away");
+        let idle = Vec::from_iter((0..420).map(|_| std::os::unix::net::UnixStream::connect(&path).unwrap()));
+        idle.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+        // Which are turned away depends on when the node sees the earlier ones close.
+        let is_closed = |mut socket: &std::os::unix::net::UnixStream| {
+            std::io::copy(&mut socket, &mut std::io::sink()).is_ok()
+        };
+        crate::grid::eventually("the refusals", || idle.iter().filter(|it| is_closed(it)).count() >= 120);
         assert!(fs::read_dir(format!("/proc/{node}/fd")).unwrap().count() < 390);
     }
     crate::grid::eventually("room again", || grid.run("consumers list receiver-1", b"").status.success());

@@ -164,13 +164,7 @@ impl Sink for Stdout {
         let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
         let encoded = records.iter().try_for_each(encode);
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
-        let turn = self
-            .note
-            .as_ref()
-            .map(|note| note.sharing.turn(&self.file, self.whole.load(SeqCst)))
-            .transpose()?;
         self.write_runs(&bytes, &ends, shared)?;
-        drop(turn);
         self.wait_until(|| {
             let unread = self.unread()?;
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
@@ -182,7 +176,6 @@ impl Sink for Stdout {
     }
 
     fn acknowledge_read(&self, shared: &Shared) -> Result<()> {
-        self.note.iter().for_each(|note| note.sharing.look(&self.file));
         let taken = self.taken()?;
         let ends = &mut *self.ends.lock().expect("never poisoned");
         let read = ends.drain(..ends.partition_point(|&end| end <= taken));
