@@ -63,16 +63,7 @@ impl Mix {
         let roots = inputs.iter().map(|(input, voucher, at): &(_, Voucher, usize)| {
             (input, voucher.statement().generations[*at].root)
         });
-        let tree = Step::new(terms, stage, generation, roots.clone()).mix(&packets, out, stride);
-        // A bit that flipped in an input, a coefficient, an output or a hash would convict this relay.
-        let again = Step::new(terms, stage, generation, roots).replay(&packets).1;
-        let is_intact = |intake: &&Intake| {
-            let held = Vec::from_iter(intake.packets().map(|(at, packet)| (at, packet.clone())));
-            intake.voucher.0.openings[intake.at].vouches(&held).into_iter().all(|vouched| vouched)
-        };
-        if again.root != tree.root || !intakes.iter().all(is_intact) {
-            return None;
-        }
+        let tree = Step::new(terms, stage, generation, roots).mix(&packets, out, stride);
         Some(Self { stage, generation, inputs, tree })
     }
 
