@@ -8,6 +8,6 @@ The delay was known. A tester (a model) showed it within the promise's condition
 
 **Cost.** On a narrow link of undeclared capacity, that burst may overflow a queue once.
 
-**What stays.** A proof takes 70 KB, so a way back of under about 150 kbit/s is too narrow for the 5 s. A tester (a model) found that. It needs a shorter proof, which was not tried: `scenarios/failing/proof-on-a-narrow-way-back.toml`.
+**What stays.** A proof takes 70 KB, so a way back of under about 128 kbit/s is too narrow for the 5 s. A tester (a model) found that. It needs a shorter proof, which was not tried: `scenarios/failing/proof-on-a-narrow-way-back.toml`.
 
 **Tests.** `a_liar_is_named_in_time_at_any_monitor_that_a_message_could_reach_by_then`, in `sim/tests/mesh/convictions.rs`, was an expected failure. The lab's rule has `a_liar_must_be_named_within_five_seconds`.

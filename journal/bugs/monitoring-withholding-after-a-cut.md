@@ -40,4 +40,18 @@ It had stopped showing on 2,000 seeds, though nothing had mended it. With a trun
 At 0.8 Mbit/s the receiver takes the feed back for only 2 s, and heartbeats come each second. The stricter rule threw one of them away for 76 ms of doubt.
 **Wrong guess:** that the resumption was merely noticed late. Timing it exactly left the 6.
 
-**Left.** In 10 of those 30 seeds the withholder is not reported within 22 s, as before. In the one that we read, the receiver leaves the feed once and stays behind.
+## The withholder that went unreported
+
+In 10 of those 30 seeds the withholder was not reported within 22 s.
+
+**Cause.** A charge takes short samples over 0.7 s. The receiver took one, fell behind, left the feed for good, and took no more.
+
+**Fix.** A short sample after which the node leaves the feed counts as a charge, if the link brings nothing at all in the next 0.7 s. A sound link still delivers what was on its way. It changes no format.
+
+| in `sim/tests/mesh/blame.rs` | before | now |
+| --- | --- | --- |
+| a withholder of 50 batches a second goes unreported, of 8 | 6 | 0 |
+| one of 5 a second, of 12 | 7 | 5 |
+| a brief outage is called `withholding`, of 16 | 0 | 0 |
+
+**Left.** On a sparse stream the receiver can leave before its first sample, which takes four batches. That has an expected failure.

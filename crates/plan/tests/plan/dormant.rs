@@ -6,7 +6,7 @@ use rankcast_plan::{Conditions, Plan, Stage};
 use rankcast_topology::{Format, LinkId, Mesh, NodeId, Role, Sample};
 
 use crate::{
-    judge::{Failure, all_feeds, fullest},
+    judge::{Failure, all_feeds, fullest, max_flow},
     meshes::{cap, generated, only, plan, plan_under},
 };
 
@@ -21,6 +21,18 @@ fn reached(mesh: &Mesh, source: NodeId, ways: &[(NodeId, LinkId, NodeId)], failu
         );
     }
     found.into_iter().filter(|node| mesh.nodes[node].role == Role::Receiver).collect()
+}
+
+/// The most rank that a receiver can get after a failure, with every feed awake.
+fn rank_awake(plan: &Plan, receiver: NodeId, failure: Failure) -> u64 {
+    let inputs = plan.stages.iter().map(|stage| &stage.feeds).chain([&plan.sink(receiver).unwrap().feeds]);
+    let feeds = (0..).zip(inputs).flat_map(|(to, feeds)| feeds.iter().map(move |feed| (to, feed)));
+    let working = feeds.filter(|(_, feed)| {
+        feed.link.map(Failure::Link) != Some(failure)
+            && (feed.parent == 0 || failure != Failure::Relay(parent(plan, feed.parent)))
+    });
+    let edges = working.map(|(to, feed)| (feed.parent.into(), to, feed.packets.len() as u64));
+    max_flow(edges, 0, plan.stages.len() as u32)
 }
 
 fn parent(plan: &Plan, stage: u16) -> NodeId {
@@ -57,6 +69,8 @@ fn a_plan_reaches_whoever_the_mesh_reaches_after_any_one_failure() {
             let [by_plan, by_mesh] =
                 [&planned, &all].map(|ways| reached(&mesh, parent(plan, 0), ways, failure));
             assert_eq!(by_plan, by_mesh, "seed {seed}, {failure:?}");
+            let short = by_plan.iter().find(|&&it| rank_awake(plan, it, failure) < mesh.code.n() as u64);
+            assert_eq!(short, None, "seed {seed}, {failure:?}");
         }
     }
 }

@@ -211,6 +211,16 @@ impl Watch {
         }
         if replace(&mut stream.judged.unowed, tallies.unowed) < tallies.unowed {
             stream.unowed_at = now;
+            // A withholder can make a node leave the feed before a second sample. A sound link brings something meanwhile.
+            for (link, tally) in &tallies.links {
+                let has_brought = stream.judged.links.get(link).is_none_or(|then| then.came < tally.came);
+                if let Some((first, last)) = self.links.get_mut(link).and_then(|seen| seen.short.get_mut(&id))
+                    && !has_brought
+                    && (SHORT_FOR..EXCUSE).contains(&now.since(*last))
+                {
+                    *first = (*first).min(Time(last.0.saturating_sub(SHORT_FOR.as_micros() as u64)));
+                }
+            }
         }
         // A sample ends at a heartbeat. Between two, what has come is ahead of what is expected.
         let heard = replace(&mut stream.expected, tallies.expected) < tallies.expected;

@@ -1,10 +1,10 @@
-//! With no liar about, monitors show the fault that there is, and no other.
+//! Monitors show the fault that there is, and no other.
 
 use std::collections::BTreeSet;
 
 use rankcast_sim::Conditions;
-use rankcast_topology::{Role, Sample};
-use rankcast_wire::Event;
+use rankcast_topology::{Role, Sample, draft::Capacity};
+use rankcast_wire::{Action, Event, Topic};
 
 use crate::{rig::Rig, tamper::*};
 
@@ -60,4 +60,66 @@ fn a_source_that_keeps_restarting_calls_nobody_unserved() {
     assert_eq!(alarms(&mut rig, "s"), [""; 0]);
     rig.load(1000);
     rig.drain();
+}
+
+/// The receiver's link from `b` has this capacity, for a stream of 1.2 Mbit/s.
+fn beside_a_narrow_uplink(mbit: f64) -> Sample {
+    let relays = Sample::new().stream("s", &["a", "b"]).attach("m", Role::Monitor, &["a", "b"]);
+    let mut sample = relays.receiver("x", &["a", "b"]);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
+    sample.draft.links.last_mut().unwrap().capacity_mbit = Some(Capacity::Both(mbit));
+    sample
+}
+
+/// Offers that stream's bytes, in a batch every `gap` milliseconds.
+fn load(rig: &mut Rig, gap: u64, millis: u64) {
+    rig.batch_bytes = 150 * gap as usize;
+    for _ in 0..millis / gap {
+        rig.offer();
+        rig.wait(gap);
+    }
+}
+
+/// Whether `a` is reported, and nothing else, if it sends no batch from any of several starts.
+fn withholder_is_reported((mbit, gap): (f64, u64)) -> bool {
+    let is_batch =
+        |it: &Action| matches!(it, Action::Frames { .. } | Action::Message { topic: Topic::Repair, .. });
+    [0, 260, 500, 740].into_iter().all(|start| {
+        let mut rig = rig_with(&beside_a_narrow_uplink(mbit), &["a"], move |honest, _, _| {
+            tampered(honest, move |honest, input, out| {
+                honest.handle(input, out);
+                out.io.actions.retain(|action| !is_batch(action));
+            })
+        });
+        rig.wait(2000 + start);
+        load(&mut rig, gap, 8000);
+        Vec::from_iter(logged(&rig)) == ["a>x: withholding"]
+    })
+}
+
+#[test]
+fn a_withholder_is_reported_though_its_receiver_soon_leaves_the_feed() {
+    assert_eq!([(1.0, 20), (1.3, 20)].map(withholder_is_reported), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the withholder is not reported")]
+fn the_withholder_of_a_sparse_stream_is_reported_though_its_receiver_soon_leaves_the_feed() {
+    let all = [(1.0, 200), (1.5, 200), (2.5, 200)].into_iter().all(withholder_is_reported);
+    assert!(all, "known bug: the withholder is not reported");
+}
+
+#[test]
+fn a_brief_outage_beside_a_narrow_uplink_is_no_withholding() {
+    for (link, gap) in [(["a", "x"], 20), (["a", "x"], 200), (["s", "a"], 20), (["s", "a"], 200)] {
+        for outage in [800, 1400, 2000, 2600] {
+            let mut rig = Rig::new(&beside_a_narrow_uplink(0.3));
+            rig.world.kill(rig.id("b"));
+            for (blocked, millis) in [(false, 4000), (true, outage), (false, 6000)] {
+                rig.set(link[0], link[1], Conditions { blocked, ..Conditions::default() });
+                load(&mut rig, gap, millis);
+            }
+            assert!(!logged(&rig).contains("a>x: withholding"), "{link:?} for {outage} ms, at {gap}");
+        }
+    }
 }

@@ -1,0 +1,47 @@
+# Naming: what stays open
+
+## A relay with faulty memory is named
+
+One flipped bit in an input, a coefficient or an output makes an honest relay sign a false root, and one proof names it.
+
+**Tried,** in the commit "Try checking each mix again before it is signed". The relay mixes and hashes a second time, checks its inputs against their leaves again, and signs nothing if either differs.
+On a chain of two relays, with real processes and 6,000 batches of 48,000 B a second, in the test profile on a busy machine:
+
+| a relay's µs for each batch | three runs in turn |
+| --- | --- |
+| as it is | 124, 123, 123 |
+| with the second check | 134, 135, 140 |
+
+**Taken back.** It costs every relay 8 to 14% where overload is a known bug, and closes only part of the window. A bit that flips in the root before it is signed still convicts, and one in a packet afterwards gets the link suspected.
+No monitor can tell either from a lie, since the signed bytes are the same. No bits were flipped in this trial.
+
+## A narrow way to the monitor
+
+| the monitor's link, in kbit/s | 64 | 128 | 160 | 256 |
+| --- | --- | --- | --- | --- |
+| seconds from the first lie to its naming there | 9.2 | 4.7 | 3.9 | 2.5 |
+
+That is `scenarios/failing/proof-on-a-narrow-way-back.toml`, and only the first breaks the promise. The proof already has nearly the whole link.
+Leaves are hashes of whole packets, so a verifier needs all the inputs, or the batch that gives them. A batch of 48,000 B takes 6 s at 64 kbit/s.
+Hashing packets in pieces would allow a shorter proof, at a cost to every flight. Naming on a source's word would break "only on a proof". Neither was built.
+
+## Starved receivers
+
+On seed 6 of `scenarios/failing/starved-receivers-name-a-liar.toml`, the liar's only victims have 3.5 ms of processor time in each 5 s. It lies from 3 s on.
+The first of them works through its backlog, meets an error at 25.9 s, and names the liar 1.8 s later. So the audit is not what waits, and no other node has the lie.
+Reading the newest frames first might meet it sooner. That was not built.
+
+## Late lies that end at a relay
+
+A relay drops the packets of a flight that it is done with, or whose plan is long gone, unread. They spoil no generation, and the link shows as `withholding`.
+`scenarios/failing/late-lies-end-at-a-relay.toml` shows it. The relay could [refer their trails](naming-lies-that-nobody-decodes.md) to a source, but would have to read every late flight, which an overloaded mesh has most of. That was not built.
+
+## False bytes
+
+Checked by a second reader (a model): [the argument](../naming-on-proof.md#why-no-rule-can-name-such-a-relay) holds. Tried against it:
+
+- Naming on the word of several relays, or of all the liar's children. Colluders can be all of them, and a receiver must get nobody named.
+- Having the sender show what it sent. It shows the true bytes in both runs.
+- Moving the accuser to another uplink, to see whether errors follow. Either liar can stop at that moment.
+
+Such errors within t are corrected all the same. Of 1,000 batches, 4 came by repair when two relays were lied to, and none when a receiver was.
