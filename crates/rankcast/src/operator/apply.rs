@@ -184,14 +184,7 @@ impl<'a> Session<'a> {
         }
         let deadline = deadline.max(Instant::now() + RECENT);
         self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await?;
-        match self
-            .check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next))
-            .await
-        {
-            Err(pending) if !self.args.all => println!("  ! {pending}."),
-            verdict => verdict?,
-        }
-        Ok(())
+        self.check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next)).await
     }
 
     async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {

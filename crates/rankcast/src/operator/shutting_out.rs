@@ -38,12 +38,15 @@ fn key_since(topology: &Topology, stream: StreamId) -> u64 {
 pub fn check_in_effect(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> Result<()> {
     for log in logs(nodes, before, next) {
         let name = next.stream_name(log.stream);
-        if let Some(cause) = log.old_quorum(key_since(next, log.stream)) {
+        let (keyed, grouped) = (key_since(next, log.stream), next.grouped_since(log.stream));
+        if let Some(cause) =
+            log.old_quorum(keyed).filter(|_| keyed > 1 && before.streams.contains_key(&log.stream))
+        {
             bail!(
                 "sealed stream {name} may still be sent under its earlier key, as {cause}. Publish nothing that a former \
                  reader must not see, until `rankcast topology apply` succeeds"
             );
-        } else if let Some(cause) = log.old_quorum(next.grouped_since(log.stream)) {
+        } else if let Some(cause) = log.old_quorum(grouped).filter(|_| log.is_in_doubt(grouped)) {
             bail!(
                 "stream {name} may still be sent to its earlier groups, as {cause}. Publish nothing to them, until \
                  `rankcast topology apply` succeeds"
@@ -66,9 +69,10 @@ pub fn check_committed(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> 
         };
         let mut sources = log.members.iter().filter(|node| node.role == Role::Source);
         ensure!(
-            !log.is_in_doubt(version) || sources.any(|node| log.has(node, version) && has_committed(node)),
-            "the groups of stream {} change only once a writer has committed the batches that were under way, which go to \
-             the former members. To wait for that, apply again with --all",
+            !is_news(version, log.stream, before, next)
+                || sources.any(|node| log.has(node, version) && has_committed(node)),
+            "the groups of stream {} have not changed yet, as no writer has committed the batches that were under way. \
+             Those may go to the former members until `rankcast topology apply` succeeds",
             next.stream_name(log.stream)
         );
     }
@@ -96,7 +100,7 @@ struct Log<'a> {
 }
 
 impl Log<'_> {
-    /// A monitor that has yet to hear of a log casts no doubt on a change that an earlier command made.
+    /// A monitor that has yet to hear of a log casts no doubt on a change of groups that an earlier command made.
     fn is_in_doubt(&self, version: u64) -> bool {
         is_news(version, self.stream, self.before, self.next)
             || self.members.iter().any(|node| node.version.is_some_and(|own| own < version))
@@ -109,7 +113,6 @@ impl Log<'_> {
 
     /// A source that lacks a version needs a quorum that lacks it too, since any other keeper tells it to wait.
     fn old_quorum(&self, version: u64) -> Option<String> {
-        self.is_in_doubt(version).then_some(())?;
         // Keepers tell a source only a number, which one beyond a fork may have too.
         let is_beyond = |node: &&&NodeStatus| {
             node.role == Role::Source && node.version >= Some(version) && !self.has(node, version)
@@ -174,6 +177,15 @@ mod tests {
     #[test]
     fn a_source_with_another_version_of_the_same_number_is_not_held_back_by_its_keepers() {
         assert!(!is_in_effect(["s-k1", "s-k2", "s-k3"], &[("s", 3)], &[]));
+    }
+
+    #[test]
+    fn an_earlier_change_of_keys_is_not_in_effect_in_a_log_that_the_monitor_has_never_heard() {
+        let mut sample = Sample::new().stream("s", &["r"]);
+        let first = sample.mesh();
+        sample.draft.streams[0].sealed = true;
+        let second = sample.after(&first);
+        assert!(check_in_effect(&[], &second, &sample.after(&second)).is_err());
     }
 
     #[test]

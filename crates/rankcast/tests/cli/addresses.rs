@@ -143,7 +143,7 @@ fn a_job_is_not_resumed_for_other_addressees() {
 }
 
 #[test]
-fn apply_says_for_how_long_batches_may_go_to_a_groups_former_member() {
+fn no_batch_is_committed_to_a_groups_former_member_once_apply_has_succeeded() {
     let mut grid = with_a_group();
     grid.pipe("publish source-1 --timeout 50s --to east", b"a");
     // A dead writer may have left a signed batch with the keepers, which the next would commit.
@@ -152,16 +152,11 @@ fn apply_says_for_how_long_batches_may_go_to_a_groups_former_member() {
     let group = text.lines().find(|line| line.starts_with("groups")).unwrap();
     grid.edit("topology.toml", group, "");
     grid.edit("topology.toml", "name = \"receiver-2\"\n", &format!("name = \"receiver-2\"\n{group}\n"));
-    grid.kill("keeper-1 keeper-2");
-    grid.fails("topology apply --yes --wait 1s", "may still be sent to its earlier groups");
-    grid.start("keeper-1 keeper-2");
-    let says_pending = || {
-        let run = grid.run("topology apply --yes --wait 1s", b"");
-        run.status.success().then(|| String::from_utf8(run.out).unwrap().contains("change only once"))
-    };
-    eventually("the keepers' word", || says_pending().inspect(|&is_pending| assert!(is_pending)).is_some());
+    for _ in 0..2 {
+        grid.fails("topology apply --yes --wait 1s", "the groups of stream north have not changed yet");
+    }
     grid.ok("takeover standby-1");
-    eventually("the change", || says_pending() == Some(false));
+    eventually("the change", || grid.run("topology apply --yes --wait 1s", b"").status.success());
     grid.pipe("publish standby-1 --timeout 50s --to east", b"b");
     grid.delivers("receiver-2", "b");
 }
