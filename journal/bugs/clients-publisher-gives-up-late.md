@@ -67,7 +67,7 @@ A limit that is shorter than a commit takes now fails, as unknown, where it used
 
 ## A line that loses only large packets
 
-It looked like a slow one, so any limit took 30 s. But TCP delivers nothing behind a lost packet. The source now says with `idle` how many bytes have come, and a line excuses a try only while that has grown within 1.5 s.
+It looked like a slow one, so any limit took 30 s. But TCP delivers nothing behind a lost packet. The source now says with `idle` how many bytes have come, and a line excuses a try only while that has grown within 6 s.
 
-`test_a_limit_holds_on_a_line_that_carries_replies…` was the expected failure. The test of a slow line held every byte for 6 s, which nothing can tell from that stall. It now trickles a batch for 6 s.
-So the cost is that an uplink which carries nothing for the limit and 1.5 s more fails a batch that it might yet have carried.
+`test_a_limit_holds_on_a_line_that_carries_replies…` was the expected failure. I first allowed 1.5 s, which failed the test of a line that holds every byte for 6 s. Nothing can tell such a line from a stall sooner.
+So a stalled line still takes 6 s beyond the limit, and one that is quiet for longer fails a batch that it might yet have carried.

@@ -83,8 +83,15 @@ def test_time_on_a_slow_line_does_not_count(mesh: Mesh) -> None:
         # Opening takes two requests in turn.
         line.request_delay = 1.5
         with Publisher("test", [line.path], give_up_after=2.5) as publisher:
-            line.request_bytes_a_second = 8_000
-            assert publisher.send(bytes(48_000)).result() == 2
+            line.request_delay = 6
+            assert publisher.send(b"second").result() == 2
+
+
+def test_time_on_a_line_that_trickles_does_not_count(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with line_to(mesh, "source-1") as line, Publisher("test", [line.path], give_up_after=2.5) as publisher:
+        line.request_bytes_a_second = 4_500
+        assert publisher.send(bytes(48_000)).result() == 2
 
 
 def test_time_for_which_the_program_was_stopped_does_not_count(mesh: Mesh) -> None:

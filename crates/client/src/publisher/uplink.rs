@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The longest round trip that clients bear.
-const ROUND_TRIP: Duration = Duration::from_millis(1500);
+/// Four of the longest round trips that clients bear, for a line with a deep queue or a few retransmissions.
+const LONGEST_QUIET: Duration = Duration::from_secs(6);
 
 pub(super) struct Uplink {
     /// The source's last count of bytes.
@@ -31,6 +31,6 @@ impl Uplink {
         if received != self.received {
             *self = Self { received, ..Self::new() };
         }
-        received == 0 || self.quiet_since.elapsed() < ROUND_TRIP
+        received == 0 || self.quiet_since.elapsed() < LONGEST_QUIET
     }
 }
