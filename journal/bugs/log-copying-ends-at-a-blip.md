@@ -12,4 +12,6 @@ The same tester found two more. After an order, a spare in reserve passed for on
 
 **Tests.** `a_spare_that_is_heard_after_an_order_…`, `a_new_disk_is_reported_as_refilled_though_…`, `a_keeper_that_loses_its_peers_while_it_copies_…`, `keepers_that_restart_before_they_have_copied_…`, and the tests in `operator/seats.rs`.
 
+**What the fix broke,** as another tester (a model) found. A larger new disk waited for a dead spare to bring what its peers had let go, and subscribers waited with it. An unknown peer now counts as no larger than the smallest. A restarted keeper seemed to have room for what it had let go, so one that is three quarters full waits for nothing. And `apply` took a cut of 6 s for a stop. It now needs a monitor that has missed the keeper for a minute. The tests are `a_larger_new_disk_does_not_wait_…` and `no_subscriber_waits_for_the_one_holder_…`.
+
 **Cost.** If the only holder is dead, `disk_refilled` and complete subscribers wait until it is deleted, or `keep_s` has passed.

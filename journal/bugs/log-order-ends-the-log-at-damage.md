@@ -10,8 +10,8 @@
 
 **Tests.** `log/tests/sim/salvaging.rs`.
 
-**Wrong guesses.** Stand-in entries for the damaged ones would have made this log differ from that of a keeper which returns later. In the first build, peers gave the salvaged batches up within a beat, before the survivor had said that it held them.
+**Wrong guesses.** Stand-in entries for the damaged ones would have made this log differ from that of a keeper which returns later. In the first build, peers gave the salvaged batches up within a beat, before the survivor had said that it held them. A tester (a model) then found that heads told of the damage only once something was due (`a_subscriber_passes_the_damage_in_a_salvaged_log_…`).
 
-**What is left.** A stream whose `keep_s` is no longer than `retention_s` has no archive, so it still ends at the damage. Damage in the very last synced group leaves the same bytes as a torn write.
+**What is left.** A stream whose `keep_s` is no longer than `retention_s` has no archive, so it still ends at the damage. So does a survivor that cannot write, which is an expected failure: it would have to serve a base that it has not stored, which we have not tried. Damage in the very last synced group leaves the same bytes as a torn write.
 
-**Cost.** None without damage. The damaged flights' requests are forgotten, as any that an order loses.
+**Cost.** None without damage. The damaged flights' requests are forgotten, as any that an order loses, so `--resume` refuses their job.

@@ -12,4 +12,4 @@
 
 **Wrong guess.** That a source cannot tell the two apart. Requiring a monitor would have left no way to end a halt while that is down.
 
-**Cost.** A source does not know what the far keeper holds, so it refuses even if that is nothing. Through a keeper or a receiver, which hold no others' reports, a dead keeper is refused too. A relay reports a link that has flapped as down for up to a minute after it is back, and only a monitor sees its keeper meanwhile.
+**Cost.** A source does not know what the far keeper holds, so it refuses even if that is nothing. Through a keeper or a receiver, which hold no others' reports, a dead keeper is refused too. A source of 0.5.0 lists nothing, so through one the command still only warns. A relay reports a link that has flapped as down for up to a minute after it is back, and only a monitor sees its keeper meanwhile.

@@ -96,8 +96,9 @@ impl Replica {
         if keeps {
             self.take_stock(bound, group, out);
         } else {
-            // The writer may have a later version, with a longer `keep_s`. So only a full disk expires anything here.
-            (self.oldest, self.stock.own) = (self.oldest.max(self.store.freed().min(due)), None);
+            // The writer may have a later version, with a longer `keep_s`. So beside one, only a full disk expires anything.
+            let expired = if self.fencing.has_writer(now) { self.store.freed().min(due) } else { due };
+            (self.oldest, self.stock.own) = (self.oldest.max(expired), None);
         }
 
         self.retention.lingering.push_back((now + LINGER, self.retention.floor));

@@ -119,6 +119,13 @@ impl Replica {
         let last_heard = |peer| self.peers.get(&peer).map_or(self.stock.started, |peer| peer.heard);
         let misses = Vec::from_iter(group.peers().filter(|&peer| now.since(last_heard(peer)) >= ABSENCE));
 
+        // A start puts the floor back to `oldest`. Nobody may wait for what it seems to have room for only since then.
+        if let Some(run) =
+            lacks.get(&floor).filter(|_| !misses.is_empty() && self.store.bytes() >= room - room / 4)
+            && !self.heard_peers(now).any(|peer| self.stock.held_by(peer, 0).overlaps(run))
+        {
+            self.retention.floor = run.end;
+        }
         let floors = self.floors(room, now);
         let mut awaits = RangeSet::new();
         // An order gives up the keepers that have not been heard since.
@@ -141,10 +148,11 @@ impl Replica {
         // Receivers of release 0.5.0 take no notice but that of expiry.
         let away = &awaits & &set_of(0..if group.mesh.format >= Format::Six { roomless } else { 0 });
         let away = away.into_iter().take(MAX_RUNS).collect();
-        // One that this run has never heard may hold all that this keeper never had.
+        // One that this run has never heard may hold what this keeper never had, unless another has let that go.
         if misses.iter().any(|peer| !self.peers.contains_key(peer)) {
+            let first = floors.iter().map(|&(floor, _)| floor).fold(era_start(group.stream.era), Seq::max);
             let mut uncopied = lacks.clone();
-            remove_all(&mut uncopied, self.store.damaged().chain(Some(0..era_start(group.stream.era))));
+            remove_all(&mut uncopied, self.store.damaged().chain(Some(0..first)));
             awaits.extend(uncopied);
         }
         remove_all(&mut awaits, Some(0..roomless));

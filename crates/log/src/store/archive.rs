@@ -184,7 +184,7 @@ mod tests {
         let mut bytes = Vec::from_iter(stored.iter().flat_map(|(_, frame)| frame.clone()));
         damage(&mut bytes);
         let place = Place { segment: 1, offset: 0, len: bytes.len() as u32 };
-        Span { epoch: 1, entries: 3, seqs: 1..4, place }.pick(bytes.into())
+        Span { epoch: 1, entries: 3, seqs: 1..stored.last().unwrap().0.end, place }.pick(bytes.into())
     }
 
     #[test]

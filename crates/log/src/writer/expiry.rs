@@ -96,7 +96,7 @@ impl Expiry {
     }
 
     pub fn lost(&self) -> Vec<Range<Seq>> {
-        self.lost.iter().cloned().collect()
+        self.lost.iter().filter(|run| run.end > self.oldest).cloned().collect()
     }
 
     /// `oldest` and `due`.

@@ -644,3 +644,38 @@ fn a_source_that_returns_without_a_rise_of_keep_s_expires_nothing_before_it_has_
     world.run(ms(15_000));
     assert_eq!(oldest(world), 1);
 }
+
+#[test]
+fn no_subscriber_waits_for_the_one_holder_after_the_others_have_restarted() {
+    for restarted in [&[KEEPER][..], &[KEEPER, KEEPER + 1]] {
+        let world = &mut without_the_one_holder();
+        world.run(ms(10_000));
+        restart(world, restarted);
+        world.run(ms(11_000));
+        KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+        check_hold_all(world, &[KEEPER, KEEPER + 1]);
+    }
+}
+
+#[test]
+fn a_larger_new_disk_does_not_wait_for_a_dead_spare_to_bring_what_its_peers_let_go() {
+    let (world, load) = (&mut keeping(9, 600, None), &mut Load::new());
+    let spare = world.hosts[KEEPER + 3].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![spare]));
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(3_000_000));
+    load.run(30_000, world);
+    world.wipe(KEEPER);
+    world.hosts[KEEPER].disk_delay = 100_000;
+    world.start(KEEPER);
+    load.run(40_000, world);
+    assert!(world.alarmed(KEEPER, "disk_refilled"));
+}
+
+#[test]
+fn lowering_keep_s_with_no_writer_expires_what_the_keepers_let_go() {
+    let (world, _) = &mut with_an_archive();
+    [SOURCE, STANDBY].into_iter().for_each(|host| world.kill(host));
+    world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(0));
+    world.run(ms(10_000));
+    check_hold_all(world, &KEEPERS);
+}

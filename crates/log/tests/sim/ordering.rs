@@ -258,3 +258,17 @@ fn a_keeper_writes_nothing_after_a_failed_sync_of_what_it_loaded_until_it_has_lo
     assert!(flows(world, load));
     finish(world, load);
 }
+
+#[test]
+fn an_order_does_without_what_a_keeper_reported_before_it_died_though_the_writer_has_run_on() {
+    let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
+    world.kill(c);
+    load.run(500, world);
+    world.kill(a);
+    world.wipe(b);
+    world.run(ms(3000));
+    [b, c].into_iter().for_each(|host| world.start(host));
+    world.run(ms(1000));
+    world.order(|stream| stream.era += 1);
+    assert!(flows(world, load));
+}

@@ -25,7 +25,7 @@ fn on_disk(world: &mut World, op: Op) -> Outcome {
 
 /// Commits batches, some to an earlier segment, and zeroes the bytes that `damage` picks from the survivor's last.
 /// An order must then lose just the batches whose frames have changed.
-fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize) {
+fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize, is_read_only: bool) {
     let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
     for request in 1..=BATCHES {
         if request == 11 {
@@ -52,6 +52,7 @@ fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize
     let hit = Vec::from_iter((11..=BATCHES).filter(is_hit));
     on_disk(world, Op::Replace { file, bytes: bytes.into() });
 
+    world.hosts[a].disk.failing_syncs = is_read_only.then_some(0);
     for _ in 0..restarts {
         world.cut_power(a);
         [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
@@ -59,7 +60,11 @@ fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize
     }
     world.order(|stream| stream.era += 1);
     world.run(ms(2000));
-    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, BATCHES + 1);
+    assert_eq!(
+        world.extent(SOURCE).unwrap().voids[0].start,
+        BATCHES + 1,
+        "known bug: sound batches are given up"
+    );
     assert_eq!(world.writer(SOURCE).unwrap().history(), history);
     let load = &mut Load::new();
     assert!(flows(world, load));
@@ -80,10 +85,18 @@ fn frame_of(segment: &[u8], seq: Seq) -> Range<usize> {
 
 #[test]
 fn an_order_loses_only_the_damaged_batch_of_a_survivors_last_segment_however_often_that_restarts() {
-    [1, 3].into_iter().for_each(|restarts| check_order_after(|segment| frame_of(segment, 20), restarts));
+    [1, 3]
+        .into_iter()
+        .for_each(|restarts| check_order_after(|segment| frame_of(segment, 20), restarts, false));
 }
 
 #[test]
 fn an_order_loses_only_the_batches_in_a_bad_sector_wherever_in_the_last_segment_that_lies() {
-    (0..20).for_each(|sector| check_order_after(|_| 512 * sector..512 * (sector + 1), 1));
+    (0..20).for_each(|sector| check_order_after(|_| 512 * sector..512 * (sector + 1), 1, false));
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound batches are given up")]
+fn an_order_loses_only_the_damaged_batch_of_a_survivor_that_cannot_write() {
+    check_order_after(|segment| frame_of(segment, 20), 1, true);
 }

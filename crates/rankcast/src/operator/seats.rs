@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State, Status};
 use rankcast_topology::{Format, StreamId, Topology, majority_of};
 
+const STOPPED: Duration = Duration::from_secs(60);
+
 /// The words of a stream's sources and keepers that are no older than `age`, freshest first.
 pub fn reports<'a>(
     nodes: &'a [NodeStatus],
@@ -93,12 +95,10 @@ pub fn check_quorum_stays(
     check_copies_stay(status, in_force, next, stream)
 }
 
-/// Whether a keeper may be running within the reach of the node that gives this status.
-pub fn may_run(status: &Status, keeper: &String) -> bool {
-    match status.nodes.iter().find(|node| node.name == *keeper) {
-        Some(node) => !node.unheard,
-        None => status.linked_keepers.as_ref().is_none_or(|linked| linked.contains(keeper)),
-    }
+/// Whether a monitor has missed a keeper for too long for that to be a passing outage. No other node can tell.
+fn has_stopped(status: &Status, keeper: &String) -> bool {
+    let is_long = |ago| Duration::from_millis(ago) >= STOPPED;
+    status.nodes.iter().any(|node| node.name == *keeper && node.heard_ms_ago.is_none_or(is_long))
 }
 
 /// Refuses to delete running keepers while one that stays lacks batches past the retention time, and no other that stays
@@ -112,14 +112,14 @@ pub fn check_copies_stay(
     let stays =
         |name: &String| in_force.node_named(name).is_some_and(|id| next.keeper_key(stream, id).is_some());
     let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
-    let going = Vec::from_iter(members.filter(|name| !stays(name) && may_run(status, name)));
+    let going = Vec::from_iter(members.filter(|name| !stays(name) && !has_stopped(status, name)));
     let mut copying =
         reports(&status.nodes, in_force, stream, Duration::MAX).into_iter().flat_map(|(_, log)| &log.copying);
     if let Some((keeper, _)) = copying.find(|(keeper, peers)| stays(keeper) && !peers.iter().any(stays)) {
         ensure!(
             going.is_empty(),
             "nothing was applied: {keeper} is still copying the older batches of stream {}, which could be lost with {}. \
-             Apply again once it has them, or stop those that go to give the batches up",
+             Apply again once it has them. To give them up, stop those that go for a minute, and go through a monitor",
             in_force.stream_name(stream),
             going.join(", ")
         );
@@ -134,8 +134,8 @@ mod tests {
 
     use super::*;
 
-    /// Whether the spare "old" may be deleted through a source that reports this.
-    fn may_delete(copying: Value, linked: &[&str]) -> bool {
+    /// Whether the spare "old" may be deleted if the source reports this, and a monitor last heard the spare so long ago.
+    fn may_delete(copying: Value, heard_ms_ago: Option<u64>) -> bool {
         let in_force = Sample::new().stream("s", &["r"]).spare("old", &["r"]).mesh();
         let mut next = Topology::clone(&in_force);
         next.extensions.spares.clear();
@@ -143,23 +143,24 @@ mod tests {
             "name": "s", "role": "source", "heard_ms_ago": 0, "unheard": false, "counters": {}, "rates": {}, "streams": {},
             "log": { "era": 0, "seats": [], "runs": {}, "copying": copying },
         });
+        let old = heard_ms_ago.map(|ago| json!({
+            "name": "old", "role": "keeper", "heard_ms_ago": ago, "unheard": true, "counters": {}, "rates": {}, "streams": {},
+        }));
         let status = json!({
             "node": "s", "version": 1, "named": [], "unverifiable": [], "bad_links": [], "entry_links": [],
-            "linked_keepers": linked, "nodes": [source],
+            "nodes": Vec::from_iter(old.into_iter().chain([source])),
         });
         check_copies_stay(&serde_json::from_value(status).unwrap(), &in_force, &next, StreamId(0)).is_ok()
     }
 
     #[test]
     fn a_running_keeper_is_deleted_only_if_each_that_copies_has_a_supplier_that_stays() {
-        assert!(may_delete(json!({}), &["old"]) && may_delete(json!({ "s-k1": ["s-k2", "old"] }), &["old"]));
-        assert!(
-            !may_delete(json!({ "s-k1": ["old"] }), &["old"]) && !may_delete(json!({ "s-k1": [] }), &["old"])
-        );
+        assert!(may_delete(json!({}), None) && may_delete(json!({ "s-k1": ["s-k2", "old"] }), None));
+        assert!(!may_delete(json!({ "s-k1": ["old"] }), None) && !may_delete(json!({ "s-k1": [] }), None));
     }
 
     #[test]
     fn a_dead_keeper_is_deleted_though_others_wait_for_its_batches() {
-        assert!(may_delete(json!({ "s-k1": [] }), &[]));
+        assert_eq!([20_000, 60_000].map(|ago| may_delete(json!({ "s-k1": [] }), Some(ago))), [false, true]);
     }
 }

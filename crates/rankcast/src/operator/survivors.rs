@@ -10,7 +10,7 @@ use super::{
     Session,
     apply::RECENT,
     order::Survey,
-    seats::{check_copies_stay, may_run, reports},
+    seats::{check_copies_stay, reports},
 };
 
 /// The keepers that are heard, whether or not they can write.
@@ -42,7 +42,10 @@ fn unaccounted(status: &Status, in_force: &Topology, stream: StreamId) -> Vec<St
     let may_hold = |keeper| {
         let name = in_force.node_name(keeper);
         let is_in_use = in_force.streams[&stream].keepers.contains(&keeper) || !is_in_reserve(&name);
-        (is_in_use && name != status.node && may_run(status, &name)).then_some(name)
+        (is_in_use
+            && name != status.node
+            && status.linked_keepers.iter().flatten().any(|linked| *linked == name))
+        .then_some(name)
     };
     in_force.keepers_and_spares(stream).filter_map(may_hold).collect()
 }
@@ -57,7 +60,7 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
     if survivors.is_empty() {
         return format!(
             "AT RISK: this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
-             given up that only keepers have which are stopped or cut off from the mesh."
+             given up that only keepers out of the writer's reach have."
         );
     }
     let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
@@ -92,7 +95,7 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
             );
         }
     };
-    format!("AT RISK: any acknowledged batch of {name} after number {kept} is given up, as {cause}.")
+    format!("AT RISK: any acknowledged batch of {name} after number {kept} may be given up, as {cause}.")
 }
 
 impl Session<'_> {

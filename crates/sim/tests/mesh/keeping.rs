@@ -118,6 +118,24 @@ fn a_receiver_with_no_subscriber_confirms_past_a_batch_that_no_keeper_has() {
 }
 
 #[test]
+fn a_subscriber_passes_the_damage_in_a_salvaged_log_before_anything_is_due() {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+    sample.draft.streams[0].keep_s = None;
+    let rig = &mut Rig::new(&sample);
+    rig.batch_bytes = 100;
+    rig.load(200);
+    rig.wait(2000);
+    let names = ["s", "s-k1", "s-k2", "s-k3", "r", "x"];
+    names.into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    damage_everywhere(rig, 5);
+    names.into_iter().for_each(|name| rig.world.start(rig.id(name)));
+    sample.draft.streams[0].era = 1;
+    let topology = rankcast_wire::encode(sample.after(&rig.mesh).signed());
+    rig.world.request(rig.id("r"), Lane::Mesh, api::Request::Apply { ticket: 1, topology });
+    assert_eq!(read(rig, Start::At(1), 10).batches, [1, 2, 3, 4, 6, 7, 8, 9, 10]);
+}
+
+#[test]
 fn a_subscriber_passes_more_runs_of_damaged_batches_than_one_head_can_list() {
     let rig = &mut with_due_batches(|rig| rig.load(12_000));
     (2..600).step_by(2).for_each(|seq| damage_everywhere(rig, seq));
