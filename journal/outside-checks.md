@@ -18,7 +18,18 @@ Every tester was a model, on real processes, and saw neither the fixers' notes n
 | fixes to keys, upgrades and turns | dafeee09 | 26 | 9 | 6 | Six held, three of them through an upgrade. |
 | fixes to ages and catching up | 47b19824 | 23, half of them lost | 8 | 6 | None was made. |
 
-What mended these finds has not been tried by a tester. Nor have 02905f7c, 6ccae152, 1a7274d2, 3d8387ea and d95266fa.
+The next testers had cores of their own, on a machine with a load of 30 to 80. The first three were also given what had mended the finds above.
+
+| part | build | minutes | finds | caused by a fix | runs under load and faults |
+| --- | --- | --- | --- | --- | --- |
+| the core, and the check of a record | f4750211 | 62 | 11 | not counted | Of 11 with the earlier checker, adapted, 9 held. One broke by its harness, and one on waits for batches that small disks had dropped. Of 6 on old batches, 2 failed with one keeper, no source and a revoked key, not traced. 24 on naming and 3 at high rates held. |
+| clients and connectors | f4750211 | 67, a third of them lost | 9 | 4 | One each held: a consumer, 48 slow subscribers, 60 masters with 19,666 commands, a file of 1 GiB, and 700,000 exported batches. |
+| the operator's tools | f4750211 | 61 | 15 | at least 1 | 30 of operators' steps held, as did 18 upgrades, 70 forks, 77 of renames and 20 of returning receivers. |
+| fixes to the log | cb72d3a3 | 30 | 12 | 8 | Six held. |
+| fixes to clients and gateways | cb72d3a3 | 29 | 11 | 5 | None was reported. |
+| fixes to groups, the history and ages | cb72d3a3 | 29, 12 of them lost | 10 | 6 | None was reported. |
+
+That check of a record left out the promises on the full load, the codec, links' timing, access, bounds at sources and receivers, clients, connectors and tools. It saw old batches' ages up to 1.8 s too high.
 
 ## Toward 0.5.0
 
