@@ -1,16 +1,19 @@
-# With quarantine off, a second liar hid under the first
+# With quarantine off, a second liar hides under the first
 
-It was known, and had been [left alone](../containing-liars.md).
+**It is open. A fix was built, and taken back.**
 
-**Cause.** With `quarantine = false` the planner was not told of named relays at all, so their children went on mixing. A mix of hidden packets cannot be checked.
+**Cause.** With `quarantine = false` the planner is not told of named relays, so their children go on mixing. [A mix of hidden packets cannot be checked](../containing-liars.md).
 
-**Fix.** Plans still use such a relay, but every stage below it copies. They do not decode, so the errors still reach receivers, which is what that setting is used to measure. Nodes of 0.5.0 follow such plans, so it holds from format 5.
+**Tried,** in 32095a6a. Plans still used such a relay, but every stage below it copied. None decoded, so that the errors still reached receivers. Both expected failures passed, and every scenario held.
 
-**Not chosen.** Copying only once auditors find the packets hidden. Their requests go unanswered in honest meshes too, and a brief second lie could still escape their samples.
+**Why it failed.** A tester (a model) found that on links with jitter, most batches then came by repair. That breaks "recovery by decoding" with one liar, where the bug takes two.
+Copies bring no new spares, which shows even without jitter. This is `lab sim scenarios/bench/twelve-hops.toml --rate 200 --duration 3`, against a build that also lacks other changes:
 
-**Cost.** One more plan at each naming. Below a liar, each copier adds about 1.1 KB to a generation, and waits for its spares. Every measurement with `--no-quarantine` and a liar has that cost now. A second liar's packets are dropped and repaired until the next plan.
+| | repaired | p50, ms | p99, ms | bytes for each delivered |
+| --- | --- | --- | --- | --- |
+| mixing | 0 | 19.3 | 24.4 | 1.87 |
+| copying | 9 | 22.8 | 48.1 | 1.99 |
 
-**What stays.** Where copies cannot serve every receiver, a stage still mixes, as it does under quarantine.
+**Left to try.** Have the liar's children decode, as under quarantine, once auditors' requests have gone unanswered for a second or two.
 
-**Tests.** `scenarios/second-liar-hidden-and-unquarantined.toml` and `a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off` were expected failures.
-The other tests with quarantine off no longer rest on inquiries alone, so those in `mesh/second_liars.rs` also run at format 4, where they do.
+**Tests.** `scenarios/failing/second-liar-hidden-and-unquarantined.toml` and `a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off` are expected failures.

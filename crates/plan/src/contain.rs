@@ -128,8 +128,7 @@ impl Trial<'_> {
     fn run(&self, may_copy: impl Fn(usize) -> bool) -> Vec<Output> {
         let (n, mut outputs) = (self.ground.tariff.n, Vec::<Output>::new());
         // Where every stage gets rank n, none copies, and no duty depends on the packets.
-        let is_wide = self.conditions.tolerated.is_empty()
-            && self.layout.stages.iter().all(|stage| usize::from(stage.need) >= n);
+        let is_wide = self.layout.stages.iter().all(|stage| usize::from(stage.need) >= n);
         for (id, stage) in self.layout.stages.iter().enumerate() {
             let (duty, taint) = self.duty(stage, &outputs, may_copy(id));
             if is_wide {
@@ -166,8 +165,7 @@ impl Trial<'_> {
     }
 
     fn duty(&self, stage: &Stage, outputs: &[Output], may_copy: bool) -> (Duty, Taint) {
-        let (n, Conditions { quarantined, tolerated, falsifying, .. }) =
-            (self.ground.tariff.n, self.conditions);
+        let (n, Conditions { quarantined, falsifying, .. }) = (self.ground.tariff.n, self.conditions);
         let is_falsified =
             |feed: &Feed| feed.link.is_some_and(|link| falsifying.contains(&(link, stage.node)));
         let flows = || stage.feeds.iter().flat_map(|feed| slice(feed, outputs, n).take(feed.flow.into()));
@@ -180,19 +178,10 @@ impl Trial<'_> {
             .unwrap_or(Taint::Clean)
         {
             Taint::Mixed => (Duty::Mix, Taint::Mixed),
-            _ if quarantined.contains(&stage.node) || tolerated.contains(&stage.node) => {
-                (Duty::Mix, Taint::Convicted)
-            }
+            _ if quarantined.contains(&stage.node) => (Duty::Mix, Taint::Convicted),
             // It may not mix bytes that its parent has not signed, but it can correct them.
             Taint::Clean if gets_all && stage.feeds.iter().any(is_falsified) => (Duty::Decode, Taint::Clean),
             Taint::Clean => (Duty::Mix, Taint::Clean),
-            Taint::Convicted if !tolerated.is_empty() => {
-                if may_copy {
-                    (Duty::Copy, Taint::Convicted)
-                } else {
-                    (Duty::Mix, Taint::Mixed)
-                }
-            }
             Taint::Convicted if gets_all => (Duty::Decode, Taint::Clean),
             Taint::Convicted if !may_copy => (Duty::Mix, Taint::Mixed),
             // Flows to different receivers may add up to everything.

@@ -128,8 +128,7 @@ impl Steer {
             Some((topology, planned, at)) => {
                 let worse = !conditions.down.is_subset(&planned.down)
                     || !conditions.suspect.is_subset(&planned.suspect);
-                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined)
-                    || !conditions.tolerated.is_subset(&planned.tolerated);
+                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined);
                 let is_certain = is_convicted || *topology != mesh.hash();
                 let broken = is_certain || worse && self.hurried;
                 if !is_certain {
@@ -315,8 +314,6 @@ impl Steer {
         }
         if mesh.quarantine {
             conditions.quarantined = named;
-        } else if mesh.format >= Format::Five {
-            conditions.tolerated = named;
         }
         conditions
     }
