@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{
-    Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk, era_of, era_start,
+    Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk, first_of_era,
 };
 
 use super::{
@@ -347,7 +347,7 @@ impl Replica {
         let Some(next) = self.abandoned.take_if(|next| *next <= committed) else { return };
         if let Some(void) =
             self.store.index().voids(committed).into_iter().find(|void| void.start < next && next < void.end)
-            && let first = void.start.max(era_start(era_of(next)))
+            && let first = void.start.max(first_of_era(&group.mesh, group.id, next))
             && first < next
         {
             let detail = format!(

@@ -52,9 +52,22 @@ fn given_up(world: &World) -> Vec<std::ops::Range<Seq>> {
 
 /// Checks that these keepers, started on their disks, together serve every batch from the first that subscribers wait for.
 fn check_hold_all(world: &mut World, hosts: &[usize]) {
+    check_hold_from(world, hosts, oldest(world));
+}
+
+/// With the third keeper dead, the other two serve all but a run of due batches, whose first they do not hold.
+fn check_hold_all_but_away(world: &mut World) {
+    let (hosts, oldest, keeper) = ([KEEPER, KEEPER + 1], oldest(world), world.keeper(KEEPER).unwrap());
+    let first = keeper.away().iter().find(|run| run.contains(&oldest)).map_or(oldest, |run| run.end);
+    if first > oldest {
+        assert!(first <= keeper.due().unwrap());
+        assert!(hosts.iter().all(|&host| Survivor::of(world, host).serve(oldest).is_empty()));
+    }
+    check_hold_from(world, &hosts, first);
+}
+
+fn check_hold_from(world: &mut World, hosts: &[usize], mut seq: Seq) {
     let mut survivors = Vec::from_iter(hosts.iter().map(|&host| Survivor::of(world, host)));
-    let away = world.keeper(hosts[0]).unwrap().away();
-    let mut seq = away.iter().find(|run| run.contains(&oldest(world))).map_or(oldest(world), |run| run.end);
     while seq < world.extent(hosts[0]).unwrap().next {
         let flights = survivors.iter_mut().map(|it| it.serve(seq)).find(|flights| !flights.is_empty());
         let flights = flights.unwrap_or_else(|| panic!("{hosts:?} lack {seq}"));
@@ -153,6 +166,9 @@ fn disks_that_others_fill_give_up_the_archive_and_publishing_goes_on() {
     check_hold_all(world, &KEEPERS);
     world.run(ms(60_000));
     check_converged(world, SOURCE);
+    world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(0));
+    world.run(ms(500));
+    check_converged(world, SOURCE);
 }
 
 #[test]
@@ -184,7 +200,7 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
     world.kill(KEEPER + 2);
     load.run(10_500, world);
     assert_eq!(given_up(world)[0].start, 1);
-    check_hold_all(world, &[KEEPER, KEEPER + 1]);
+    check_hold_all_but_away(world);
     world.wipe(KEEPER + 2);
     world.start(KEEPER + 2);
     load.run(2000, world);
@@ -479,7 +495,7 @@ fn without_the_one_holder() -> World {
 fn a_dead_keeper_with_a_larger_disk_holds_no_subscriber_back_while_the_others_let_batches_go() {
     let world = &mut without_the_one_holder();
     KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
-    check_hold_all(world, &[KEEPER, KEEPER + 1]);
+    check_hold_all_but_away(world);
 }
 
 #[test]
@@ -653,7 +669,7 @@ fn no_subscriber_waits_for_the_one_holder_after_the_others_have_restarted() {
         restart(world, restarted);
         world.run(ms(11_000));
         KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
-        check_hold_all(world, &[KEEPER, KEEPER + 1]);
+        check_hold_all_but_away(world);
     }
 }
 
@@ -678,4 +694,16 @@ fn lowering_keep_s_with_no_writer_expires_what_the_keepers_let_go() {
     world.amend(|topology| topology.extensions.keeping.entry(STREAM).or_default().seconds = Some(0));
     world.run(ms(10_000));
     check_hold_all(world, &KEEPERS);
+}
+
+/// An expected failure: see journal/bugs/log-restarts-expire-an-absent-holders-batches.md.
+#[test]
+#[should_panic(expected = "the absent holder's batches expired")]
+fn what_an_absent_keeper_alone_holds_outlasts_a_restart_of_both_others() {
+    let world = &mut without_the_one_holder();
+    world.run(ms(10_000));
+    assert_eq!(oldest(world), 1);
+    restart(world, &[KEEPER, KEEPER + 1]);
+    world.run(ms(11_000));
+    assert_eq!(oldest(world), 1, "the absent holder's batches expired");
 }
