@@ -698,12 +698,12 @@ fn lowering_keep_s_with_no_writer_expires_what_the_keepers_let_go() {
 
 /// An expected failure: see journal/bugs/log-restarts-expire-an-absent-holders-batches.md.
 #[test]
-#[should_panic(expected = "the absent holder's batches expired")]
+#[should_panic(expected = "known bug: the absent holder's batches expired")]
 fn what_an_absent_keeper_alone_holds_outlasts_a_restart_of_both_others() {
     let world = &mut without_the_one_holder();
     world.run(ms(10_000));
     assert_eq!(oldest(world), 1);
     restart(world, &[KEEPER, KEEPER + 1]);
     world.run(ms(11_000));
-    assert_eq!(oldest(world), 1, "the absent holder's batches expired");
+    assert_eq!(oldest(world), 1, "known bug: the absent holder's batches expired");
 }
