@@ -59,3 +59,5 @@ We take it that the feed overruns the link each time it comes back, but did not 
 | seeds | 0 | 4 | 5 | 2 | 0 | 0 | 0 |
 
 The expected failure was `scenarios/kill-in-a-stall-on-a-faded-link.toml`, at 3 Mbit/s, which fails in 6 seeds of 40.
+
+Later fixes and attempts are in [repair leaves room unused](repair-leaves-room-unused.md).

@@ -69,3 +69,5 @@ only at 8 packets. A link that never carried the feed starts at 40 packets, howe
 `scenarios/failing/starved-receivers-name-a-liar.toml` and `starved-relays-and-lossy-links.toml` show what is open.
 
 **Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).
+
+Later fixes and attempts are in [repair leaves room unused](repair-leaves-room-unused.md).

@@ -21,3 +21,5 @@ The expected failure is `a_job_of_full_batches_costs_no_later_ones_on_a_very_nar
 **Tests.** `repair_keeps_up_with_batches_that_are_far_smaller_than_declared` and `a_job_of_full_batches_among_small_ones_costs_none_of_those_that_come_after_it`.
 
 **Since 0.5.0.** At the default `keep_s` those later commands are late, and none is lost. See [complete or timely](../complete-or-timely.md).
+
+Later fixes and attempts are in [repair leaves room unused](repair-leaves-room-unused.md).

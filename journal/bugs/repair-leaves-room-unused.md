@@ -1,0 +1,41 @@
+# Repair leaves room unused
+
+Found by the expected failures in `scenarios/failing/`, and traced in the simulator. **Three are fixed, and the rest are open.** Nothing changes on the wire.
+
+## Fixed
+
+| test | cause | fix | cost |
+| --- | --- | --- | --- |
+| `a_job_of_full_batches_costs_no_later_ones_on_a_very_narrow_and_long_link` | A window for small batches drew minutes of full ones, which could not be called back. | A link of declared capacity is given 1 s of answers. The rest wait in `repair/queue.rs`, where cancels drop them. Expired ones go once later batches are at stake. | Up to 48 MiB for each such link. Some expired batches no longer come late. |
+| `shared-queue-under-a-heavy-stream` | Windows of frames stayed near 10 until batches were about to expire. | They follow the real round trip once the node lags, unless it is overloaded itself. | A [like change](39-queues-of-seconds-and-starved-hosts.md) without that exception lost batches below starved relays. That run was not repeated. |
+| `slow-to-catch-up-after-spells-of-loss`, `copies_of_one_lost_packet_teach_no_hold` | Copies passed for reordering, so the neighbour waited nearly 700 ms at every later loss. | A late packet counts once, and overdue copies are dropped. | See long bursts, below. |
+
+I saw both scenarios fail without their fixes.
+
+## A fade to a trickle
+
+The link's window reached 195 packets on a path that held 9, since a trial that itself lost over half could never show congestion. After the fade, stale answers kept the window of requests shut.
+
+| build | seeds that lose owed batches |
+| --- | --- |
+| before | 14 of 48 |
+| a trial shows congestion if twice the share gets through (built) | 18 of 48 |
+| the window is held to twice what is delivered | 16 of 48 |
+| few requests behind a standing queue | 10 of 48 |
+| a rush of stale answers opens the window (built) | 3 of 24 |
+| both that are built, with the pings and rounds below | 1 of 24 |
+
+I first guessed that the link's window was the main cause. Mending it alone changed nothing.
+
+## Tried, and not built
+
+With the load ended at 17 s, `long-bursts-on-a-long-trunk` lost batches in 4 of 48 seeds before the fixes above, and in **16 of 96** after. I did not find which of them did that, if any.
+
+| change | result |
+| --- | --- |
+| Up to 16 copies of full packets. Pings go on past a shrunken window. A round ends after its whole acknowledgement. A paused feed resets no window on a path with no queue. | Long bursts: 1 of 60. A long link is up to speed after a fade in 24 of 24 seeds. But `a_link_that_its_feed_overfills…` fails at 64 kbit/s. Without these it passes there, and fails at 66 and 68. |
+| Leave the feed when the lag has grown by 3 s | The uneven chain, cut to 47 s: from 3 of 18 seeds to 0. It broke two tests of `order`. Confined to the seam of a merge it passed them, and was not measured again. |
+| Ask the uplink that has lately been quickest | A kill while requests wait: 1 of 120 seeds, with and without. |
+| That, and a rescue's queue grows only while the link has none | Stale commands behind two trunks: from 1,191 to 50. |
+| Returning subscriptions always keep to a short queue | Stale commands on an undeclared link: from 147 to 30. |
+| Six mixes of such changes, on `starved-relays-and-lossy-links` | 29,863 to 35,078 expired, against 29,869. Some of a starved relay's links keep windows of 8 packets, while others have thousands. |
