@@ -354,3 +354,24 @@ f4c68b35 had turned quarantine off in `small-commands-through-faults`. With it o
 The failing seeds that six files in `scenarios/failing/` record have moved with the code. Neither change has had a second reader.
 `repair-stays-slow-after-heavy-loss` held on all of its 512 seeds, so it is now a sweep of 64. Nobody set out to fix it, so its bug may only have become rarer.
 `a_starved_receiver_finds_that_it_is_behind…` has become [an expected failure](bugs/mesh-starved-receiver-notices-late.md).
+
+## After f4750211
+
+Fixers who had written none of the changes above read them. The log's four tests are strict again, and one needed a fix in the code. `cli/upgrade.rs` raises the format to 5 and then 6. `handed.rs` had lost a second case, which is back.
+The merge at format 5, `restart` in `put_back.rs`, the lab's rules on naming, the scenario with quarantine and `hearing.py` are as strict or stricter. Of the judges for seeds 720145 and 51090308, only the journal's accounts were read.
+
+Testers (models) read the changes up to cb72d3a3:
+
+| test | verdict | now |
+| --- | --- | --- |
+| `check_hold_all` | Looser: it passed over what the product called away. | Strict, but for three tests whose lone holder is dead. Those check the disks. |
+| `disks_that_others_fill…` | Looser: it no longer lowered `keep_s`, which hid a regression. | Restored. |
+| `no_batch_is_committed…once_apply_has_succeeded`, `…numbered_just_as_the_log_halts…` | Looser: a failure had become a notice, which hid a wrong delivery. | Restored. |
+| `test_time_on_a_slow_line_does_not_count`, `two_subscribers_with_positions_cannot_share_a_file` | Each lost its case. | Restored. |
+| `the_sides_of_a_split…` | Looser: it wants different numbers, and not different eras. | It stands, as that is the promise. |
+| `wall_clocks_that_step_in_turn…` | Looser by 600 ms, [with reason](bugs/mesh-wall-clocks-set-in-turn.md#what-has-no-fix). | It stands. |
+| `…times_outlast_a_power_cut` | It wants the later time marked, and not the first time. | It stands. |
+| The test of an RTU's answer after a restart | It no longer waits for the first command's doubt. Its last assertion is stricter. | It stands. |
+| `a_command_waits_for_a_tie…` | Stricter: 150 ms again. | |
+
+Nobody has read the restored tests again, nor the nemesis's waits for slow disks. Since relays below a named liar now copy, scenarios with quarantine off cover inquiries only until the new plan.
