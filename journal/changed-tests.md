@@ -374,4 +374,4 @@ Testers (models) read the changes up to cb72d3a3:
 | The test of an RTU's answer after a restart | It no longer waits for the first command's doubt. Its last assertion is stricter. | It stands. |
 | `a_command_waits_for_a_tie…` | Stricter: 150 ms again. | |
 
-Nobody has read the restored tests again, nor the nemesis's waits for slow disks. Since relays below a named liar now copy, scenarios with quarantine off cover inquiries only until the new plan.
+Nobody has read the restored tests again, nor the nemesis's waits for slow disks.

@@ -12,6 +12,6 @@ Found by a tester (a model) of the clients and connectors, on real processes. 0.
 
 **What I did not choose.** The kernel's receive times: TCP merges segments, and gives a read only the last one's.
 
-**Cost.** Of two such commands one is refused, and it may be the later. Commands within 60 ms of each other, or for different objects of a station, may still change places in a pause.
+**Cost.** Of two such commands one is refused, and it may be the later. A tester (a model) of the second fix saw that after a receiver's pause too, since a delay in the mesh now counts against the order. Commands within 60 ms of each other, or for different objects of a station, may still change places in a pause.
 
 **Test.** `test_commands_that_came_while_their_gateways_were_paused_are_not_reversed`, in `hosts/test_connectors.py`.
