@@ -1,6 +1,6 @@
 # Repair leaves room unused
 
-Found by the expected failures in `scenarios/failing/`, and traced in the simulator. **Three are fixed, and the rest are open.** Nothing changes on the wire.
+Found by the expected failures in `scenarios/failing/`, and traced in the simulator. **Two are fixed, one is rarer, and the rest are open.** Nothing changes on the wire.
 
 ## Fixed
 
@@ -10,7 +10,7 @@ Found by the expected failures in `scenarios/failing/`, and traced in the simula
 | `shared-queue-under-a-heavy-stream` | Windows of frames stayed near 10 until batches were about to expire. | They follow the real round trip once the node lags, unless it is overloaded itself. | A [like change](39-queues-of-seconds-and-starved-hosts.md) without that exception lost batches below starved relays. That run was not repeated. |
 | `slow-to-catch-up-after-spells-of-loss`, `copies_of_one_lost_packet_teach_no_hold` | Copies passed for reordering, so the neighbour waited nearly 700 ms at every later loss. | A late packet counts once, and overdue copies are dropped. | See long bursts, below. |
 
-I saw both scenarios fail without their fixes.
+I saw both scenarios fail without their fixes. The second held on seeds 1 to 6 in a trial build, but as built seed 5 still ends late, so it stays an expected failure.
 
 ## A fade to a trickle
 
