@@ -375,3 +375,5 @@ Testers (models) read the changes up to cb72d3a3:
 | `a_command_waits_for_a_tie…` | Stricter: 150 ms again. | |
 
 Nobody has read the restored tests again, nor the nemesis's waits for slow disks.
+`stale_answers_make_room…` now looks once a rush has passed, since [a rush opens the window](bugs/repair-leaves-room-unused.md) on purpose, and a new test states that. It has had no second reader.
+Two were judged looser and are still so: a test in the log's `heavy.rs` no longer asserts `disk_torn` or its absence, and `repair-stays-slow-after-heavy-loss` has 64 seeds for 512.
