@@ -9,7 +9,7 @@ use std::{
     io::{self, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool, mpsc},
+    sync::{Arc, Mutex, OnceLock, mpsc},
     thread,
     time::Duration,
 };
@@ -40,8 +40,6 @@ const TO_WRITE: Duration = Duration::from_millis(200);
 const MAX_JOBS: usize = 256;
 
 pub(super) struct Answers {
-    /// Whether the last reply could not be written.
-    pub is_failing: AtomicBool,
     files: Arc<Files>,
     /// What an earlier run left, until the lanes start.
     found: Mutex<BTreeMap<StreamId, Vec<Request>>>,
@@ -94,12 +92,7 @@ impl Answers {
             let reply = |record: Bytes| Some(Request::Reply { ticket: u64::MAX, reply: decode(&record)? });
             (stream, received.chain([times]).chain(records(REPLIES).into_iter().filter_map(reply)).collect())
         };
-        Self {
-            found: Mutex::new(streams.map(load).collect()),
-            files,
-            jobs: OnceLock::new(),
-            is_failing: false.into(),
-        }
+        Self { found: Mutex::new(streams.map(load).collect()), files, jobs: OnceLock::new() }
     }
 
     /// What a stream's lane is told as it starts.

@@ -12,11 +12,7 @@ mod names;
 mod saver;
 mod table;
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, atomic::Ordering::SeqCst},
-    task::Context,
-};
+use std::{collections::HashMap, sync::Arc, task::Context};
 
 use rankcast_protocol::{Input, Output};
 use rankcast_topology::{Mesh, StreamId};
@@ -115,13 +111,11 @@ impl Consumers {
     pub async fn keep_reply(&self, stream: StreamId, reply: Reply) {
         let Some(answers) = self.0.consumers.answers.get() else { return };
         let failure = answers.keep_reply(stream, reply).await.err();
-        if let (false, Some(cause)) = (answers.is_failing.swap(failure.is_some(), SeqCst), failure) {
+        if let Some(cause) = failure {
             let failure = format!(
                 "the receiver cannot save its consumers' replies: {cause}. A restart would lose them"
             );
-            self.0.alarm("consumers_unsaved", "replies", failure, |shared| {
-                shared.consumers.answers.get().is_some_and(|answers| answers.is_failing.load(SeqCst))
-            });
+            self.0.alarm("consumers_unsaved", "replies", failure, |_| false);
         }
     }
 

@@ -56,8 +56,10 @@ impl Loader {
         }
         self.next_check = out.now + REMIND;
         for (file, bytes) in take(&mut self.damaged) {
-            let token = self.read(file.clone(), out);
-            self.rereading.insert(token, (file, bytes));
+            // A file that has been deleted can still be read, while the disk has it open.
+            self.last_token += 1;
+            out.disk(self.last_token, Op::List { prefix: file.clone() });
+            self.rereading.insert(self.last_token, (file, bytes));
         }
         if take(&mut self.has_failed) {
             save(TRIAL_FILE.into(), TRIAL_FILE.into(), out);
@@ -75,8 +77,13 @@ impl Loader {
     /// Returns a file that has been read.
     pub fn disk(&mut self, done: Done, out: &mut Outbox) -> Option<(String, Bytes)> {
         if let Some((file, before)) = self.rereading.remove(&done.token) {
-            if matches!(done.result, Ok(Outcome::Read(bytes)) if bytes == before) {
-                self.report_damage(file, before, out);
+            match done.result {
+                Ok(Outcome::Listed(files)) if files.iter().any(|(name, _)| *name == file) => {
+                    let token = self.read(file.clone(), out);
+                    self.rereading.insert(token, (file, before));
+                }
+                Ok(Outcome::Read(bytes)) if bytes == before => self.report_damage(file, before, out),
+                _ => {}
             }
             return None;
         }
