@@ -377,3 +377,4 @@ Testers (models) read the changes up to cb72d3a3:
 Nobody has read the restored tests again, nor the nemesis's waits for slow disks.
 `stale_answers_make_room…` now looks once a rush has passed, since [a rush opens the window](bugs/repair-leaves-room-unused.md) on purpose, and a new test states that. It has had no second reader.
 Two were judged looser and are still so: a test in the log's `heavy.rs` no longer asserts `disk_torn` or its absence, and `repair-stays-slow-after-heavy-loss` has 64 seeds for 512.
+Python's `test_a_batch_is_traced_and_audited` failed in 4 of 12 runs on busy cores. It wanted a time from a receiver that nobody read, and that may not yet have been fed. It now subscribes there first. Nobody has read that change.

@@ -5,7 +5,7 @@ import time
 import pytest
 from conftest import Mesh
 
-from rankcast import Client, Publisher, Refused
+from rankcast import Client, Oldest, Passed, Publisher, Refused, Subscriber
 
 
 def test_a_batch_is_traced_and_audited(mesh: Mesh) -> None:
@@ -15,6 +15,9 @@ def test_a_batch_is_traced_and_audited(mesh: Mesh) -> None:
         sent.wait(timeout=50)
         with pytest.raises(Refused, match="not addressed to receiver-2"):
             sent.wait(["receiver-1", "receiver-2"], timeout=50)
+    # A receiver that was not yet fed fetches the batch only for a subscriber.
+    with Subscriber([mesh / "receiver-2"], [Oldest("north")], passed=True) as subscriber:
+        next(event for event in subscriber if isinstance(event, Passed))
     with Client(mesh / "monitor", timeout=50) as monitor:
         while not (record := monitor.trace("north", 1)[0]) or None in record.received.values():
             assert time.time() < began + 60
