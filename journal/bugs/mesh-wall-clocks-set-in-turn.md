@@ -11,6 +11,7 @@ With no pause, two wall clocks that stepped together cost all earlier ages. So d
 A receiver heeds a stop that the log finds later. A publisher with no source looks every 10 ms.
 
 **What a tester (a model) of that fix found.** The doubt rose and fell with who answered each poll, and every rise interrupted readers. A receiver now never lowers it, so clocks that stepped in turn interrupt them once for each at most.
+I then ignored rises of under a second, and the next tester hid a pause in one. Those now take ages away, and only recall nothing from clients. Only that tester's script shows it.
 
 **Cost.** A keeper's answer to a poll has up to 33 more bytes. Once all wall clocks have stepped in turn, a receiver that starts later has no age for commands from before the first step.
 
