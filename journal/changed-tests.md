@@ -360,7 +360,7 @@ The failing seeds that six files in `scenarios/failing/` record have moved with 
 Fixers who had written none of the changes above read them. The log's four tests are strict again, and one needed a fix in the code. `cli/upgrade.rs` raises the format to 5 and then 6. `handed.rs` had lost a second case, which is back.
 The merge at format 5, `restart` in `put_back.rs`, the lab's rules on naming, the scenario with quarantine and `hearing.py` are as strict or stricter. Of the judges for seeds 720145 and 51090308, only the journal's accounts were read.
 
-Testers (models) read the changes up to cb72d3a3:
+Testers (models) read the changes up to cb72d3a3, and those to repair and naming, which were as strict or stricter:
 
 | test | verdict | now |
 | --- | --- | --- |

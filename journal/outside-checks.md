@@ -28,8 +28,12 @@ The next testers had cores of their own, on a machine with a load of 30 to 80. T
 | fixes to the log | cb72d3a3 | 30 | 12 | 8 | Six held. |
 | fixes to clients and gateways | cb72d3a3 | 29 | 11 | 5 | None was reported. |
 | fixes to groups, the history and ages | cb72d3a3 | 29, 12 of them lost | 10 | 6 | None was reported. |
+| fixes to repair, and mends of ages and gateways | a1c1b8e4 | 28, half of them lost | 3 | 3 | About 545 simulated scenarios were no worse than before. |
+| fixes to naming and alarms | a1c1b8e4 | 25 | 6 | 4 | None of 53 named an honest relay, or delivered wrong bytes. |
 
 That check of a record left out the promises on the full load, the codec, links' timing, access, bounds at sources and receivers, clients, connectors and tools. It saw old batches' ages up to 1.8 s too high.
+The clients' fixer then had ten new seeds of that checker break no rule, with one new excuse that nobody else has read: a stale batch may stay `lacking` after a kill. Ages were too high in nearly all.
+No tester has tried the mends to the log, clients, groups and history after cb72d3a3, or anything after a1c1b8e4.
 
 ## Toward 0.5.0
 

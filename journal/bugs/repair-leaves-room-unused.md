@@ -19,15 +19,19 @@ The link's window reached 195 packets on a path that held 9, since a trial that 
 | build | seeds that lose owed batches |
 | --- | --- |
 | before | 14 of 48 |
-| a trial shows congestion if twice the share gets through (built) | 18 of 48 |
+| a trial shows congestion if twice the share gets through (built, and undone) | 18 of 48 |
 | the window is held to twice what is delivered | 16 of 48 |
 | few requests behind a standing queue | 10 of 48 |
 | a rush of stale answers opens the window (built) | 3 of 24 |
-| both that are built, with the pings and rounds below | 1 of 24 |
+| both of those, with the pings and rounds below | 1 of 24 |
 
-I first guessed that the link's window was the main cause. Mending it alone changed nothing.
+I first guessed that the link's window was the main cause. Mending it alone changed nothing. With it, one receiver of `starved-relays-and-lossy-links` ended 5,991 batches short at the default `keep_s`, so it was undone.
+Leaving out either change to windows cured that run too, so the stall itself has not been traced.
 
 ## Tried, and not built
+
+f3306fae has the last form of these, beside main's line.
+A tester (a model) of the fixes saw a receiver catch up later than before on a link of 300 ms that was declared as 30.
 
 With the load ended at 17 s, `long-bursts-on-a-long-trunk` lost batches in 4 of 48 seeds before the fixes above, and in **16 of 96** after. I did not find which of them did that, if any.
 

@@ -162,15 +162,10 @@ impl Loss {
     fn end(&mut self, now: Instant, trial: &Trial) -> Option<Finding> {
         let tally = std::mem::take(&mut self.tally);
         let own = tally.share().min(MOST_OWN).max(self.declared);
-        let at_most = (tally.lost + LUCK) / tally.total();
-        // A window that is many times too large loses most even on trial, but twice the share of it then gets through.
-        if 2.0 * (1.0 - trial.before.share()) < 1.0 - at_most {
-            (self.own, self.mean, self.congested_at) = (self.declared, self.declared, Some(now));
-            Some(Finding::Congestion(trial.before.share()))
-        } else if trial.before.share() <= heavy(own) {
+        if trial.before.share() <= heavy(own) {
             (self.own, self.mean) = (own, own);
             None
-        } else if trial.before.share() <= heavy(at_most) {
+        } else if trial.before.share() <= heavy((tally.lost + LUCK) / tally.total()) {
             None
         } else if own > heavy(self.own) {
             Some(Finding::Unclear)

@@ -14,7 +14,8 @@ def set_generation(device: Path, generation: int, migrations: int = 0) -> None:
 
 def with_vmclock(dev: Path) -> list[str]:
     """A prefix for a command that is to find this folder as /dev."""
-    script = 'mount --bind /dev/urandom "$0/urandom" && mount --rbind "$0" /dev && exec "$@"'
+    script = 'for it in urandom shm; do mount -B /dev/$it "$0/$it"; done && mount -R "$0" /dev && exec "$@"'
+    (dev / "shm").mkdir(exist_ok=True)
     (dev / "urandom").touch()
     return ["unshare", "--mount", "sh", "-c", script, str(dev)]
 
