@@ -19,6 +19,8 @@ const LUCK: f64 = 2.0;
 /// Loss is heavy above this share plus twice the path's own.
 const EXCESS: f64 = 0.03;
 const MOST_OWN: f64 = 0.3;
+/// A trial with a smaller window may fare twice as well merely because a burst has ended.
+const LEAST_TELLING: f64 = 12.0;
 /// For this long after a trial has shown congestion, heavy loss needs no other.
 const PRECEDENT: Duration = Duration::from_secs(2);
 
@@ -164,7 +166,10 @@ impl Loss {
         let own = tally.share().min(MOST_OWN).max(self.declared);
         let at_most = (tally.lost + LUCK) / tally.total();
         // A window that is many times too large loses most even on trial, but twice the share of it then gets through.
-        if 2.0 * (1.0 - trial.before.share()) < 1.0 - at_most {
+        if trial.window > LEAST_TELLING
+            && tally.share() > MOST_OWN
+            && 2.0 * (1.0 - trial.before.share()) < 1.0 - at_most
+        {
             (self.own, self.mean, self.congested_at) = (self.declared, self.declared, Some(now));
             Some(Finding::Congestion(trial.before.share()))
         } else if trial.before.share() <= heavy(own) {
