@@ -286,6 +286,11 @@ impl Group {
         links.find(|far| far.node == node && self.up.contains_key(&far.link)).map(|far| far.link)
     }
 
+    /// Whether batches are kept past the retention time.
+    pub fn keeps_due_batches(&self) -> bool {
+        self.mesh.keep(self.id) > self.mesh.retention
+    }
+
     /// Whether a link to a relay works.
     pub fn has_relay(&self) -> bool {
         self.mesh

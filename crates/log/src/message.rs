@@ -298,7 +298,7 @@ pub struct Holdings {
     pub misses: Vec<NodeId>,
     /// What it lacks, and one of those will have room for if it comes back.
     pub awaits: Vec<Range<Seq>>,
-    /// What one of those holds, and no active keeper has room for.
+    /// What one of those may hold and have room for. It does not expire for lack of a copy.
     pub away: Vec<Range<Seq>>,
     /// What no keeper has a copy of any more, though earlier batches are kept. A long list is told a part at a time.
     pub lost: Vec<Range<Seq>>,

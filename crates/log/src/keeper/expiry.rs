@@ -41,11 +41,11 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// For a keeper that starts with this mark, and an index that begins at `base`.
-    pub fn new(oldest: Seq, base: Seq, now: Time) -> Self {
+    /// For a keeper that starts with this mark, and knows all below `due` to be due.
+    pub fn new(oldest: Seq, due: Seq, now: Time) -> Self {
         // A keeper that keeps restarting would otherwise never see the end of a wait.
         let lingering = [(now, oldest)].into();
-        Self { due: oldest.max(base), floor: oldest, lingering, aged: None, filled: None, wait: LEAST_WAIT }
+        Self { due: oldest.max(due), floor: oldest, lingering, aged: None, filled: None, wait: LEAST_WAIT }
     }
 
     /// Lowers the floor again if the disk has ample room, so that the keeper copies what it let go.
@@ -74,8 +74,9 @@ impl Replica {
         if ordered <= self.store.index().at(self.commit).1 {
             self.oldest = self.oldest.max(ordered);
         }
-        let keeps = group.mesh.keep(group.id) > group.mesh.retention;
         let due = self.retention.due.max(self.oldest);
+        // Damage sends batches to the archive before they are due, even where no others are kept there.
+        let keeps = group.keeps_due_batches() || due < self.store.index().base().next;
         let bound = self.bound(group);
         let shed = self.store.shed.take().inspect(|_| self.retention.filled = Some(now));
         let floor = if keeps && !self.store.is_full() {
@@ -117,7 +118,7 @@ impl Replica {
             if rank(self) == self.retention.aged {
                 let due = self.store.age(BEAT, group.mesh.retention).unwrap_or(0);
                 self.retention.due = self.retention.due.max(due);
-                if group.mesh.keep(group.id) == group.mesh.retention {
+                if !group.keeps_due_batches() {
                     self.oldest = self.oldest.max(self.retention.due);
                 }
             }

@@ -3,7 +3,8 @@
 //! A batch is given up only on the word of every keeper and spare. One that is silent is done without once it has lost
 //! its seat and all the others miss it, except for what it was last known to hold. Subscribers wait for that if another
 //! keeper has room for it. If none has, they would lose later batches meanwhile, so they get a notice until it is back.
-//! They get that too where cuts or a missing writer keep anything from being given up.
+//! They get that too where cuts or a missing writer keep anything from being given up, and where a keeper has not heard
+//! the silent one since it started, and so cannot tell what that holds.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -19,6 +20,10 @@ use crate::{
 
 /// A peer is missed after this long, which covers a restart.
 const ABSENCE: Duration = Duration::from_secs(10);
+/// See [`Stock::kept_by`]. Subscribers wait only for a keeper with far more room, but batches expire only if it has
+/// about the same. Equal disks show rooms that differ a little.
+const WAITING_MARGIN: u64 = 2;
+const EXPIRY_MARGIN: u64 = 16;
 
 /// What each keeper holds, as far as this one knows.
 pub struct Stock {
@@ -43,6 +48,16 @@ fn remove_all(set: &mut RangeSet<Seq>, runs: impl IntoIterator<Item = Range<Seq>
 
 fn set_of(run: Range<Seq>) -> RangeSet<Seq> {
     RangeSet::from_iter(Some(run).filter(|run| !run.is_empty()))
+}
+
+/// The runs of a set, or of a larger one if they are too many to tell.
+fn covering(set: RangeSet<Seq>) -> Vec<Range<Seq>> {
+    let mut runs = Vec::from_iter(set);
+    if runs.len() > MAX_RUNS {
+        runs[MAX_RUNS - 1].end = Seq::MAX;
+        runs.truncate(MAX_RUNS);
+    }
+    runs
 }
 
 impl Stock {
@@ -87,10 +102,11 @@ impl Stock {
     }
 
     /// What a peer that is not active holds and would keep, given the floors and the room of the active keepers. It would
-    /// let go whatever one with half its room or more has.
-    fn kept_by(&self, peer: NodeId, floors: &[(Seq, u64)]) -> RangeSet<Seq> {
+    /// let go whatever one has whose room falls short of its own by at most one part in `margin`.
+    fn kept_by(&self, peer: NodeId, floors: &[(Seq, u64)], margin: u64) -> RangeSet<Seq> {
         let theirs = self.holdings(peer).map_or(0, |it| it.room);
-        let alike = floors.iter().filter(|&&(_, room)| room >= theirs / 2).map(|&(floor, _)| floor);
+        let alike =
+            floors.iter().filter(|&&(_, room)| room >= theirs - theirs / margin).map(|&(floor, _)| floor);
         self.held_by(peer, alike.max().unwrap_or(0))
     }
 
@@ -142,12 +158,17 @@ impl Replica {
         self.stock.era = Some((group.stream.era, ordered));
         let is_of_era = |peer: &NodeId| self.peers.get(peer).is_some_and(|it| it.heard >= ordered);
         for peer in misses.iter().copied().filter(is_of_era) {
-            awaits.extend(self.stock.kept_by(peer, &floors).intersection(&missing));
+            awaits.extend(self.stock.kept_by(peer, &floors, WAITING_MARGIN).intersection(&missing));
         }
         let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
         // Receivers of release 0.5.0 take no notice but that of expiry.
-        let away = &awaits & &set_of(0..if group.mesh.format >= Format::Six { roomless } else { 0 });
-        let away = away.into_iter().take(MAX_RUNS).collect();
+        let absent = misses.iter().filter(|_| group.mesh.format >= Format::Six);
+        let away = absent.flat_map(|peer| match self.peers.get(peer) {
+            None if ordered == self.stock.started => set_of(0..Seq::MAX),
+            Some(_) if is_of_era(peer) => self.stock.kept_by(*peer, &floors, EXPIRY_MARGIN),
+            _ => RangeSet::new(),
+        });
+        let away = covering(away.collect());
         // One that this run has never heard may hold what this keeper never had, unless another has let that go.
         if misses.iter().any(|peer| !self.peers.contains_key(peer)) {
             let first = floors.iter().map(|&(floor, _)| floor).fold(era_start(group.stream.era), Seq::max);
@@ -156,11 +177,7 @@ impl Replica {
             awaits.extend(uncopied);
         }
         remove_all(&mut awaits, Some(0..roomless));
-        let mut awaits = Vec::from_iter(awaits);
-        if awaits.len() > MAX_RUNS {
-            awaits[MAX_RUNS - 1].end = Seq::MAX;
-            awaits.truncate(MAX_RUNS);
-        }
+        let awaits = covering(awaits);
         let (next, lacks) = (self.store.next_held(), lacks.into_iter().take(MAX_RUNS).collect());
         let mut unserved = set_of(self.oldest..roomless);
         for node in group.peers().filter(|peer| !misses.contains(peer)) {
@@ -180,7 +197,9 @@ impl Replica {
 
         if let Some(mut gone) = self.gone(missing.clone(), &own, &floors, group, now) {
             let words = self.heard_peers(now).filter_map(|peer| self.stock.holdings(peer)).chain([&own]);
-            let away = words.flat_map(|word| &word.away).filter(|run| !run.is_empty());
+            // While it hears every peer, another's guess at what one holds is of no use.
+            let away =
+                words.flat_map(|word| &word.away).filter(|run| !run.is_empty() && !own.misses.is_empty());
             self.stock.away = &gone & &RangeSet::from_iter(away.cloned());
             remove_all(&mut gone, self.stock.away.iter().cloned());
             self.give_up(gone, roomless, group, out);
@@ -209,7 +228,7 @@ impl Replica {
 
     /// The batches for which a peer that is heard is relied on.
     fn relied_on(&self, node: NodeId, peer: &Peer, floors: &[(Seq, u64)], now: Time) -> RangeSet<Seq> {
-        self.stock.kept_by(node, if self.is_active(node, peer, now) { &[] } else { floors })
+        self.stock.kept_by(node, if self.is_active(node, peer, now) { &[] } else { floors }, WAITING_MARGIN)
     }
 
     /// The batches that have not expired, and for which its own heads tell subscribers not to wait.

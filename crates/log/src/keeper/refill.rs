@@ -55,9 +55,11 @@ impl Replica {
             .collect()
     }
 
-    /// If it lacks due batches that it has room for and that are not given up: the peers in reach that hold them all.
+    /// If it lacks due batches that it has room for and that subscribers wait for: the peers in reach that hold them all.
     pub fn copying(&self, group: &Group, now: Time) -> Option<Vec<NodeId>> {
-        let lacks = Some(self.lacks())
+        let mut lacks = self.lacks();
+        self.stock.away().into_iter().for_each(|run| lacks.remove(run));
+        let lacks = Some(lacks)
             .filter(|it| !it.is_empty() && self.stock.own.is_some() && self.is_wanted(group, now))?;
         let holds_all = |peer: &NodeId| &self.stock.held_by(*peer, 0) & &lacks == lacks;
         Some(self.heard_peers(now).filter(holds_all).collect())

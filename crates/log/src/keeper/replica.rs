@@ -69,10 +69,12 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(label: Label, loaded: Loaded, mut rng: ChaCha8Rng, out: &mut Outbox) -> Self {
+    pub fn new(label: Label, loaded: Loaded, mut rng: ChaCha8Rng, group: &Group, out: &mut Outbox) -> Self {
         let (State { run, sound, fence, oldest, .. }, now) = (loaded.state, out.now);
         let commit = loaded.commit();
-        let retention = Retention::new(oldest, loaded.index.base().next, now);
+        let archived = loaded.index.base().next;
+        let due = if group.keeps_due_batches() { archived } else { archived.min(loaded.tally.freed()) };
+        let retention = Retention::new(oldest, due, now);
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
         let mut tenure = Tenure::new(sound.then_some(run.disk), &mut rng, out);

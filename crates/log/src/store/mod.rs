@@ -7,6 +7,7 @@ mod index;
 mod kept;
 mod load;
 mod patches;
+mod rebuild;
 mod reclaim;
 mod reindex;
 mod salvage;
@@ -378,15 +379,14 @@ impl Store {
         commit: u64,
         out: &mut Outbox,
     ) {
-        if self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex()))).is_some() {
-            self.strand(commit);
-            self.cut(0);
-            self.index = Index::new(base);
-            self.index.charters = Charters::starting(charter);
-            self.hide_voids();
-            self.patches.drop_below(floor, self.label, out);
-            self.patches.save_list(self.label, out);
-        }
+        self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex())));
+        self.strand(commit);
+        self.cut(0);
+        self.index = Index::new(base);
+        self.index.charters = Charters::starting(charter);
+        self.hide_voids();
+        self.patches.drop_below(floor, self.label, out);
+        self.patches.save_list(self.label, out);
     }
 
     /// See [`Index::sum_towards`].
@@ -547,6 +547,9 @@ impl Store {
                 self.retry = Some(out.now + QUICK_RETRY_GAP);
             }
             return Some(Err(error));
+        }
+        if self.is_failing() {
+            self.patches.save_list(self.label, out);
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
         (self.synced_seal, self.lacks_room) = (Some(sealed_at), false);

@@ -57,6 +57,10 @@ impl Store {
 
     /// The disk is full, so the oldest part of the archive makes way. If that is not enough, the next write fails too.
     pub fn make_way(&mut self, out: &mut Outbox) {
+        // Salvaged batches may not be due.
+        if self.is_salvage_unrecorded() {
+            return;
+        }
         let floor = self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(self.index.base().next);
         self.reindex.take_if(|_| floor > 0);
         self.drop_below(floor, out);

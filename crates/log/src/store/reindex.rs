@@ -8,6 +8,8 @@ use rankcast_wire::{Seq, disk::Op};
 
 use super::{
     archive::Archive,
+    load::MAX_READ,
+    rebuild::checkpoint_after,
     segment::{Checkpoint, Label},
 };
 use crate::{
@@ -16,12 +18,21 @@ use crate::{
     ledger::Ledger,
 };
 
+/// What a walk reads to get a checkpoint.
+#[derive(Debug)]
+enum Part {
+    Length,
+    Checkpoint,
+    /// The checkpoint is damaged, and this is the segment that it lists.
+    Listed(u64),
+}
+
 /// A walk under way. It has at most one read outstanding.
 #[derive(Debug)]
 pub struct Reindex {
-    /// The segment whose checkpoint comes next, and whether its length has been read.
+    /// The segment whose checkpoint comes next, and what is being read for it.
     segment: u64,
-    sized: bool,
+    part: Part,
     /// The index of the last entry that has yet to be found.
     wanted: u64,
     /// What that entry must lead to, if it is a base. The log may have started afresh from a peer's there, and the
@@ -42,7 +53,7 @@ impl Reindex {
     pub fn new(base: &Ledger) -> Self {
         Self {
             segment: u64::MAX,
-            sized: false,
+            part: Part::Length,
             wanted: base.at.index,
             base: Some(base.clone()),
             first_segment: 0,
@@ -54,7 +65,7 @@ impl Reindex {
 
     /// The next read.
     pub fn read(&mut self, label: Label) -> Op {
-        (self.sized, self.is_idle) = (false, false);
+        (self.part, self.is_idle) = (Part::Length, false);
         Op::Read { file: label.file(self.segment), offset: 0, len: FRAME_HEAD }
     }
 
@@ -66,12 +77,24 @@ impl Reindex {
         oldest: Seq,
         archive: &mut Archive,
     ) -> Option<Op> {
-        if !std::mem::replace(&mut self.sized, true) {
-            let stored = *lengths.get(&self.segment)?;
-            let len = frame_len(&bytes).filter(|&len| len as u64 <= stored)?;
-            return Some(Op::Read { file: label.file(self.segment), offset: 0, len });
-        }
-        let goes_on = self.take(label.read(&bytes).ok()??, lengths, archive);
+        let checkpoint = match self.part {
+            Part::Length => {
+                let stored = *lengths.get(&self.segment)?;
+                if let Some(len) = frame_len(&bytes).filter(|&len| len as u64 <= stored) {
+                    self.part = Part::Checkpoint;
+                    return Some(Op::Read { file: label.file(self.segment), offset: 0, len });
+                }
+                None
+            }
+            Part::Checkpoint => label.read(&bytes).ok()?,
+            Part::Listed(segment) => Some(checkpoint_after(label, segment, bytes)?),
+        };
+        let Some(checkpoint) = checkpoint else {
+            let (&segment, &len) = lengths.range(..self.segment).next_back()?;
+            self.part = Part::Listed(segment);
+            return Some(Op::Read { file: label.file(segment), offset: 0, len: len.min(MAX_READ) as usize });
+        };
+        let goes_on = self.take(checkpoint, lengths, archive);
         (goes_on && archive.first().is_none_or(|first| first > oldest)).then(|| self.read(label))
     }
 
@@ -107,7 +130,7 @@ impl Reindex {
         }
         let goes_on =
             gone == 0 && self.wanted > 0 && previous < self.segment && lengths.contains_key(&previous);
-        (self.segment, self.sized) = (previous, false);
+        self.segment = previous;
         goes_on
     }
 }

@@ -132,6 +132,11 @@ impl Store {
         self.salvage.as_ref().map(Salvage::end)
     }
 
+    /// Whether the log goes on after what has been salvaged, and the disk has yet to hear of that.
+    pub(super) fn is_salvage_unrecorded(&self) -> bool {
+        self.salvaged() == Some(self.index.base().at)
+    }
+
     /// The number after the last batch that it holds, with what has been salvaged.
     pub fn next_held(&self) -> Seq {
         self.salvage.iter().map(|it| it.base.next).fold(self.index.at(u64::MAX).1, Seq::max)
@@ -149,8 +154,10 @@ impl Store {
     }
 
     /// Starts the log afresh after what has been salvaged, as after a peer's base. Returns the expiry mark there.
+    /// A disk that takes no writes holds those flights all the same, so peers may copy from there.
     pub fn adopt_salvage(&mut self, floor: Seq, commit: u64, out: &mut Outbox) -> Option<Seq> {
-        let salvage = self.salvage.as_ref().filter(|_| self.has_room())?;
+        let salvage =
+            self.salvage.as_ref().filter(|_| self.has_room() || (self.is_failing() && !self.is_writing()))?;
         let (mut base, charter, spans, oldest) =
             (salvage.base.clone(), salvage.charter.clone(), salvage.spans.clone(), salvage.oldest);
         base.attach(Some(salvage.annex.clone()));

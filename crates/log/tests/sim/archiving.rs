@@ -696,14 +696,79 @@ fn lowering_keep_s_with_no_writer_expires_what_the_keepers_let_go() {
     check_hold_all(world, &KEEPERS);
 }
 
-/// An expected failure: see journal/bugs/log-restarts-expire-an-absent-holders-batches.md.
+fn check_holder_returns_with_all(world: &mut World) {
+    world.start(KEEPER + 2);
+    world.run(ms(1000));
+    assert_eq!((oldest(world), given_up(world)), (1, Vec::new()));
+    assert!(Survivor::of(world, KEEPER + 2).serves(1));
+}
+
 #[test]
-#[should_panic(expected = "known bug: the absent holder's batches expired")]
 fn what_an_absent_keeper_alone_holds_outlasts_a_restart_of_both_others() {
-    let world = &mut without_the_one_holder();
-    world.run(ms(10_000));
-    assert_eq!(oldest(world), 1);
-    restart(world, &[KEEPER, KEEPER + 1]);
-    world.run(ms(11_000));
-    assert_eq!(oldest(world), 1, "known bug: the absent holder's batches expired");
+    for capacity in [Some(3_000_000), None] {
+        let world = &mut without_the_one_holder();
+        world.run(ms(10_000));
+        assert_eq!(oldest(world), 1);
+        world.hosts[KEEPER].disk.capacity = capacity;
+        restart(world, &[KEEPER, KEEPER + 1]);
+        world.run(ms(11_000));
+        assert_eq!(oldest(world), 1, "the absent holder's batches expired");
+        check_holder_returns_with_all(world);
+    }
+}
+
+#[test]
+fn what_an_absent_keeper_alone_holds_is_kept_though_its_disk_is_only_half_as_large_again() {
+    let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+    for (host, capacity) in KEEPERS.into_iter().zip([4_000_000, 4_000_000, 6_000_000]) {
+        world.hosts[host].disk.capacity = Some(capacity);
+    }
+    load.run(10_000, world);
+    while [KEEPER, KEEPER + 1].into_iter().any(|host| Survivor::of(world, host).serves(1)) {
+        load.run(1000, world);
+    }
+    world.cut_power(KEEPER + 2);
+    world.run(ms(12_000));
+    check_holder_returns_with_all(world);
+}
+
+/// Flips a bit of the checkpoint in the segment that `pick` chooses from a stopped keeper's, given their count.
+fn damage_checkpoint(world: &mut World, host: usize, byte: usize, pick: impl FnOnce(usize) -> usize) {
+    let mut apply = |op| world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap();
+    let disk::Outcome::Listed(files) = apply(disk::Op::List { prefix: "log-".into() }) else { panic!() };
+    let (file, len) = files[pick(files.len())].clone();
+    let read = disk::Op::Read { file: file.clone(), offset: 0, len: len as usize };
+    let disk::Outcome::Read(stored) = apply(read) else { panic!() };
+    let mut bytes = stored.to_vec();
+    bytes[byte] ^= 1;
+    apply(disk::Op::Replace { file, bytes: bytes.into() });
+}
+
+#[test]
+fn damaged_checkpoints_among_due_batches_cost_none() {
+    let (world, load) = &mut with_an_archive();
+    KEEPERS.into_iter().for_each(|host| world.cut_power(host));
+    for (host, byte) in KEEPERS.into_iter().zip([0, 3, 60]) {
+        damage_checkpoint(world, host, byte, |_| host);
+        world.start(host);
+    }
+    check_keep_all(world, load);
+}
+
+#[test]
+fn an_order_loses_no_batch_to_a_damaged_checkpoint_at_the_one_survivor() {
+    for (back, byte) in [(2, 60), (3, 3), (5, 0)] {
+        let (world, load) = &mut with_an_archive();
+        world.run(ms(100));
+        let next = world.extent(SOURCE).unwrap().next;
+        [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.wipe(host));
+        world.cut_power(KEEPER);
+        damage_checkpoint(world, KEEPER, byte, |count| count - back);
+        KEEPERS.into_iter().for_each(|host| world.start(host));
+        world.run(ms(500));
+        world.order(|stream| stream.era += 1);
+        load.run(5000, world);
+        assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, next);
+        check_keep_all(world, load);
+    }
 }

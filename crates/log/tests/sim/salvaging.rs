@@ -10,7 +10,7 @@ use rankcast_wire::{
 
 use crate::{
     archiving::keeping,
-    checker::check_converged_but_for,
+    checker::{Survivor, check_converged_but_for},
     keeping::flows,
     publisher::{Load, publish},
     regrouping::keepers,
@@ -25,7 +25,7 @@ fn on_disk(world: &mut World, op: Op) -> Outcome {
 
 /// Commits batches, some to an earlier segment, and zeroes the bytes that `damage` picks from the survivor's last.
 /// An order must then lose just the batches whose frames have changed.
-fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize, is_read_only: bool) {
+fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize, hinder: fn(&mut World)) {
     let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
     for request in 1..=BATCHES {
         if request == 11 {
@@ -52,7 +52,7 @@ fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize
     let hit = Vec::from_iter((11..=BATCHES).filter(is_hit));
     on_disk(world, Op::Replace { file, bytes: bytes.into() });
 
-    world.hosts[a].disk.failing_syncs = is_read_only.then_some(0);
+    hinder(world);
     for _ in 0..restarts {
         world.cut_power(a);
         [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
@@ -60,14 +60,16 @@ fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize
     }
     world.order(|stream| stream.era += 1);
     world.run(ms(2000));
-    assert_eq!(
-        world.extent(SOURCE).unwrap().voids[0].start,
-        BATCHES + 1,
-        "known bug: sound batches are given up"
-    );
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, BATCHES + 1, "sound batches are given up");
     assert_eq!(world.writer(SOURCE).unwrap().history(), history);
     let load = &mut Load::new();
     assert!(flows(world, load));
+    if !world.keeper(a).unwrap().counts() {
+        load.run(2000, world);
+        assert!((1..=BATCHES).all(|seq| Survivor::of(world, b).serves(seq) != hit.contains(&seq)));
+        (world.hosts[a].disk.failing_syncs, world.hosts[a].disk.capacity) = (None, None);
+        load.run(3000, world);
+    }
     load.finish(world);
     let lost = world.writer(SOURCE).unwrap().lost();
     check_converged_but_for(world, SOURCE, &lost);
@@ -87,16 +89,25 @@ fn frame_of(segment: &[u8], seq: Seq) -> Range<usize> {
 fn an_order_loses_only_the_damaged_batch_of_a_survivors_last_segment_however_often_that_restarts() {
     [1, 3]
         .into_iter()
-        .for_each(|restarts| check_order_after(|segment| frame_of(segment, 20), restarts, false));
+        .for_each(|restarts| check_order_after(|segment| frame_of(segment, 20), restarts, |_| {}));
 }
 
 #[test]
 fn an_order_loses_only_the_batches_in_a_bad_sector_wherever_in_the_last_segment_that_lies() {
-    (0..20).for_each(|sector| check_order_after(|_| 512 * sector..512 * (sector + 1), 1, false));
+    (0..20).for_each(|sector| check_order_after(|_| 512 * sector..512 * (sector + 1), 1, |_| {}));
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound batches are given up")]
 fn an_order_loses_only_the_damaged_batch_of_a_survivor_that_cannot_write() {
-    check_order_after(|segment| frame_of(segment, 20), 1, true);
+    let faults: [fn(&mut World); 2] = [
+        |world| world.hosts[KEEPER].disk.failing_syncs = Some(0),
+        |world| world.hosts[KEEPER].disk.capacity = Some(0),
+    ];
+    faults.into_iter().for_each(|fault| check_order_after(|segment| frame_of(segment, 20), 1, fault));
+}
+
+#[test]
+fn an_order_loses_only_the_damaged_batch_though_nothing_is_kept_past_the_retention_time() {
+    let retain_for_keep_s = |world: &mut World| world.amend(|topology| topology.retention = ms(600_000));
+    check_order_after(|segment| frame_of(segment, 20), 1, retain_for_keep_s);
 }
