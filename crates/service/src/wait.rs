@@ -14,7 +14,7 @@ use rankcast_wire::{
 use tonic::{Status, Streaming};
 
 use crate::{
-    directory::{Names, present_names},
+    directory::{Names, Roster, present_names},
     lanes::{ask, failure, own_stream},
 };
 
@@ -30,8 +30,9 @@ pub fn open(
     let mut names = Names::default();
     let begin = move |request: proto::WaitRequest| {
         let (node, mesh, id) = (node.clone(), node.mesh(), request.id);
-        let wait = read(&node, &mesh, &mut names, request).map_err(refusal);
-        async move { Ok(write(&mesh, id, async { answer(&node, wait?).await }.await)) }
+        let roster = Roster::from_bytes(&request.roster).unwrap_or_else(|| Roster::of(&mesh));
+        let wait = read(&node, &mesh, &mut names, request, roster).map_err(refusal);
+        async move { Ok(write(&mesh, id, async { answer(&node, wait?, roster).await }.await)) }
     };
     requests.map_ok(begin).try_buffer_unordered(OPEN_IN_A_CALL).boxed()
 }
@@ -41,13 +42,14 @@ fn read(
     mesh: &Mesh,
     names: &mut Names,
     mut request: proto::WaitRequest,
+    roster: Roster,
 ) -> Result<(StreamId, Wait), String> {
     let stream = own_stream(node, &request.stream).map_err(|status| status.message().to_owned())?;
     if mesh.format < Format::Five {
         return Err(NEEDS_FORMAT_5.into());
     }
     if !request.badges.is_empty() {
-        let who = present_names(mesh, &request.who, &request.badges)?;
+        let who = present_names(mesh, &request.who, &request.badges, roster)?;
         if request.sent_to == request.who {
             request.sent_to.clone_from(&who);
         }
@@ -79,12 +81,13 @@ fn read(
     Ok((stream, wait))
 }
 
-async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waited, Failure> {
+async fn answer(node: &Handle, (stream, wait): (StreamId, Wait), roster: Roster) -> Result<Waited, Failure> {
     if wait.seq == 0 {
         return Ok(Waited { lacking: wait.who.to_vec(), ..Waited::default() });
     }
+    let who = wait.who.clone();
     let status = match ask(node, Lane::Stream(stream), |ticket| Request::Wait { ticket, wait }).await {
-        Ok(Answer::Waited(waited)) => return waited.map_err(refusal),
+        Ok(Answer::Waited(waited)) => return roster.check(&node.mesh(), &who).and(waited).map_err(refusal),
         Ok(other) => failure(other),
         Err(status) => status,
     };
@@ -114,6 +117,7 @@ fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitRe
             replies: replies.into_iter().map(reply).collect(),
             failure: None,
             topology_version: mesh.version,
+            roster: Roster::of(mesh).to_bytes(),
         },
         Err(failure) => proto::WaitReply {
             id,

@@ -37,6 +37,9 @@ pub struct Identities {
     retired: BTreeSet<NodeId>,
     /// The receivers that merges have left out, the latest first. One that comes back with its name and key is the same.
     left_out: Vec<Member>,
+    /// The receivers that have been given another receiver's key, each with the last version that did so.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    replaced: BTreeMap<NodeId, u64>,
     /// In the stand-in for a merge: the nodes of both sides.
     #[serde(skip)]
     merged: Vec<Member>,
@@ -54,6 +57,9 @@ struct Member {
     /// Whether that version records badges. Otherwise a new key changes one, and only the name is left.
     is_badged: bool,
     doubtful: Vec<NodeId>,
+    /// See [`Topology::replaced_in`].
+    #[serde(skip)]
+    replaced_in: u64,
 }
 
 impl Topology {
@@ -71,6 +77,12 @@ impl Topology {
     /// The badge of the receiver that has an id, or that had it before it was removed or renamed.
     pub fn badge_once_of(&self, id: NodeId) -> Option<Badge> {
         self.badge(id).or_else(|| *self.extensions.identities.former.get(&id)?)
+    }
+
+    /// The last version in which another receiver's machine took this one's name, or 0. What either machine had
+    /// confirmed by then says nothing of the other.
+    pub fn replaced_in(&self, id: NodeId) -> u64 {
+        self.extensions.identities.replaced.get(&id).copied().unwrap_or(0)
     }
 
     /// Receivers, each with an id that by itself does not show whether that receiver is meant.
@@ -140,6 +152,7 @@ impl Topology {
             role: node.role,
             badge: self.badge(id).unwrap_or(Badge::of(node.key.0)),
             is_badged: self.format >= Format::Six,
+            replaced_in: self.replaced_in(id),
             doubtful: doubtful.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|pair| pair.1).collect(),
         };
         if merged.is_empty() { self.nodes.iter().map(member).collect() } else { merged.clone() }
@@ -177,8 +190,23 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),
         former,
         left_out: still_out,
+        replaced: replacements(topology, &before, &now),
         merged: Vec::new(),
     };
+}
+
+/// When each receiver last got a key that had been another's.
+fn replacements(topology: &Topology, before: &[Member], now: &[Member]) -> BTreeMap<NodeId, u64> {
+    let by_key = BTreeMap::from_iter(before.iter().rev().map(|member| (member.key, member)));
+    let by_name = BTreeMap::from_iter(before.iter().rev().map(|member| (&member.name, member)));
+    let version = |member: &Member| match (by_name.get(&member.name), by_key.get(&member.key)) {
+        (Some(named), Some(keyed)) if named.key != member.key && keyed.name != member.name => {
+            topology.version
+        }
+        (named, keyed) => named.into_iter().chain(keyed).map(|it| it.replaced_in).max().unwrap_or(0),
+    };
+    let versions = now.iter().map(|member| (member.id, version(member)));
+    versions.filter(|&(_, version)| version > 0 && topology.format >= Format::Five).collect()
 }
 
 fn note_former(former: &mut BTreeMap<NodeId, Option<Badge>>, id: NodeId, badge: Option<Badge>) {

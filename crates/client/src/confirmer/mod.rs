@@ -188,6 +188,7 @@ impl Confirmer {
                         return Ok(reply);
                     }
                     (request.who, request.badges) = (reply.lacking.clone(), reply.badges.clone());
+                    request.roster.clone_from(&reply.roster);
                     if reply.lacking.len() <= MAX_SENT_NAMES {
                         request.sent_to.clone_from(&reply.lacking);
                     }

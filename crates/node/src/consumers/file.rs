@@ -2,27 +2,32 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Consumer;
+use super::{Consumer, host::Host};
 
 /// Well above what a full table takes, even if every byte of its names needs an escape.
 pub(super) const MAX_BYTES: u64 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Contents {
-    consumers: Vec<Consumer>,
+pub(super) struct Contents {
+    pub consumers: Vec<Consumer>,
+    pub host: Option<Host>,
 }
 
-pub(super) fn encode(consumers: Vec<Consumer>) -> String {
-    let json = serde_json::to_string(&Contents { consumers }).expect("every key is text") + "\n";
+pub(super) fn encode(consumers: Vec<Consumer>, host: Option<Host>) -> String {
+    let json = serde_json::to_string(&Contents { consumers, host }).expect("every key is text") + "\n";
     format!("{}\n{json}", blake3::hash(json.as_bytes()))
 }
 
 /// The consumers in a file, unless it is damaged.
 pub fn decode(bytes: &[u8]) -> Option<Vec<Consumer>> {
+    read(bytes).map(|contents| contents.consumers)
+}
+
+pub(super) fn read(bytes: &[u8]) -> Option<Contents> {
     let (hash, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
     let is_whole = *blake3::hash(json.as_bytes()).to_hex() == *hash;
-    let Contents { consumers } = is_whole.then(|| serde_json::from_str(json).ok())??;
-    consumers.iter().all(Consumer::is_valid).then_some(consumers)
+    let contents: Contents = is_whole.then(|| serde_json::from_str(json).ok())??;
+    contents.consumers.iter().all(Consumer::is_valid).then_some(contents)
 }
 
 #[cfg(test)]
@@ -45,7 +50,7 @@ mod tests {
             receipts,
             [(true, Receipt { runs: vec![Run { seqs: 2..9, history: u64::MAX }], next: 5 })]
         );
-        assert_eq!(decode(encode(old.clone()).as_bytes()), Some(old));
+        assert_eq!(decode(encode(old.clone(), None).as_bytes()), Some(old));
     }
 
     #[test]
@@ -65,7 +70,7 @@ mod tests {
             interrupted: false,
             connected: false,
         }];
-        let bytes = encode(consumers.clone()).into_bytes();
+        let bytes = encode(consumers.clone(), None).into_bytes();
         assert_eq!(decode(&bytes), Some(consumers));
         for bit in 0..8 * bytes.len() {
             let mut flipped = bytes.clone();

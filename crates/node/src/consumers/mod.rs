@@ -8,6 +8,7 @@ mod birth;
 mod exposure;
 mod file;
 mod handed;
+mod host;
 mod names;
 mod saver;
 mod table;

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use super::{
     answers::Answers,
     file,
+    host::Host,
     names::{self, Names},
     table::Table,
 };
@@ -44,6 +45,7 @@ pub(crate) struct Store {
     /// From the node's start on.
     pub(super) answers: OnceLock<Answers>,
     pub(super) started: OnceLock<Time>,
+    host: OnceLock<Host>,
 }
 
 #[derive(Default)]
@@ -105,8 +107,14 @@ pub(crate) fn load(shared: &Shared) {
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
     let names = names::load(&shared.folder);
-    match read.and_then(|_| file::decode(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
-        Ok(consumers) => lock(&shared.consumers.state).table = Table::restore(consumers),
+    let me = *shared.consumers.host.get_or_init(|| Host::new(&mesh, shared.node));
+    match read.and_then(|_| file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
+        Ok(file::Contents { mut consumers, host }) => {
+            if !me.is_same_as(host) {
+                consumers.iter_mut().for_each(|consumer| consumer.taken.clear());
+            }
+            lock(&shared.consumers.state).table = Table::restore(consumers);
+        }
         Err(cause) if cause.kind() == ErrorKind::NotFound && names.is_empty() => {}
         Err(cause) => {
             _ = fs::rename(&path, path.with_extension("damaged"));
@@ -143,7 +151,7 @@ fn run(shared: &Shared) {
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
         let synced = store.answers.get().map_or(Ok(()), Answers::sync);
-        let saved = save(&shared.folder, file::encode(consumers).as_bytes());
+        let saved = save(&shared.folder, file::encode(consumers, store.host.get().copied()).as_bytes());
         if let mut kept = lock(&store.names)
             && saved.is_ok()
             && *kept != names

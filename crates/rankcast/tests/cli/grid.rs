@@ -51,8 +51,23 @@ impl Grid {
 
     /// The same, with a declared rate. The test chooses which source writes, unless `AUTO_FAILOVER` is set.
     pub fn with_rate(rate: u32) -> Self {
+        Self::init(rate, std::env::var_os("AUTO_FAILOVER").is_none())
+    }
+
+    /// For a test that needs no standby to take over, whatever `AUTO_FAILOVER` says.
+    pub fn with_manual_failover() -> Self {
+        Self::init(2000, true)
+    }
+
+    pub fn running_with_manual_failover() -> Self {
+        let mut grid = Self::with_manual_failover();
+        grid.start_all();
+        grid
+    }
+
+    fn init(rate: u32, is_manual: bool) -> Self {
         let grid = Self::empty();
-        let failover = if std::env::var_os("AUTO_FAILOVER").is_some() { "" } else { " --manual-failover" };
+        let failover = if is_manual { " --manual-failover" } else { "" };
         grid.ok(&format!("init .{failover} --rate {rate} --address {}", grid.address));
         grid
     }

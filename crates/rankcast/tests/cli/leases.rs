@@ -80,7 +80,7 @@ fn hold_replies(grid: &Grid, node: &str) -> watch::Sender<bool> {
 
 #[tokio::test]
 async fn a_receiver_that_is_paused_just_before_it_would_report_a_silence() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let mut subscriber = subscribe(&grid);
     reaches(&mut subscriber, LIVE).await;
     send(&grid).await;
@@ -104,7 +104,7 @@ async fn a_receiver_that_is_paused_just_before_it_would_report_a_silence() {
 
 #[tokio::test]
 async fn replies_that_are_held_up_keep_nothing_live_and_make_nothing_young() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let hold = hold_replies(&grid, "receiver-1");
     let mut subscriber =
         Subscriber::new([Endpoint::local(grid.path("held.sock"))], [Start::Oldest("north".into())]);
@@ -164,7 +164,7 @@ async fn the_command_ends_live_by_itself() {
 
 #[tokio::test]
 async fn a_receiver_that_wakes_to_old_heartbeats_and_batches() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let mut subscriber = subscribe(&grid);
     reaches(&mut subscriber, LIVE).await;
     grid.node("receiver-1").signal(Signal::STOP);

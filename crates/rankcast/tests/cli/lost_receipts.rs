@@ -176,7 +176,7 @@ async fn a_standby_with_an_old_topology_refuses_no_wait_while_the_writer_is_away
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_standbys_answer_does_not_hide_why_the_writer_fails() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     grid.publish("a");
     grid.kill("source-1");
     let waited =

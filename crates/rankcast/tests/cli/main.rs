@@ -34,6 +34,7 @@ mod repeats;
 mod replies;
 mod reshaping;
 mod retiring;
+mod reused_names;
 mod revoking;
 mod rings;
 mod sealed;

@@ -137,7 +137,7 @@ pub fn second_desk(grid: &Grid) {
 #[test]
 fn stale_files_undo_nothing_however_often_they_are_signed() {
     for format in ["4", "5"] {
-        let mut grid = Grid::new();
+        let mut grid = Grid::with_manual_failover();
         grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nformat = {format}"));
         grid.ok("topology sign");
         fs::copy(grid.path("topology.signed"), grid.path("monitor/topology.signed")).unwrap();

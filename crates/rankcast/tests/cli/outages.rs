@@ -134,7 +134,7 @@ async fn one_stream_moves_to_another_receiver_and_the_other_is_not_disturbed() {
 
 #[tokio::test]
 async fn a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away() {
-    let mut grid = Grid::new();
+    let mut grid = Grid::with_manual_failover();
     grid.write("receiver-2/node.toml", "name = 'receiver-2'\n[api]\nsubscribe = []");
     grid.start_all();
     let mut subscriber = live(&grid, BOTH, &["north"]).await;

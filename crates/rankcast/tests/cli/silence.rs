@@ -47,7 +47,7 @@ async fn silence(grid: &mut Grid) {
 
 #[tokio::test]
 async fn through_the_client() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let mut slow = subscribe(&grid);
     while next(&mut slow).await != Kind::State(State::Live) {}
     publish(&grid);
@@ -110,7 +110,7 @@ async fn delay_replies(listener: UnixListener, node: ShortPath, delay: watch::Re
 
 #[tokio::test]
 async fn over_a_connection_that_has_become_slow() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let [near, far] =
         ["slow.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
     let (delay, delayed) = watch::channel(Duration::ZERO);
@@ -127,7 +127,7 @@ async fn over_a_connection_that_has_become_slow() {
 
 #[tokio::test]
 async fn through_an_embedded_receiver() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     grid.kill("receiver-2");
     let receiver = Receiver::start(grid.path("receiver-2")).unwrap();
     let [mut slow, mut prompt] =
@@ -146,7 +146,7 @@ async fn through_an_embedded_receiver() {
 
 #[tokio::test]
 async fn through_a_pipe() {
-    let mut grid = Grid::running();
+    let mut grid = Grid::running_with_manual_failover();
     let mut command = grid.spawn("subscribe receiver-1 --from oldest --format json");
     let lines = BufReader::with_capacity(1, command.0.stdout.take().unwrap()).lines();
     let mut events = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
