@@ -12,4 +12,4 @@
 
 **Cost.** A field in `WaitRequest` and one in `WaitReply`. A source of 0.5.0 knows neither, so there a name that has become others' group can still mislead.
 
-**What is left.** A tester (a model) deleted the receiver during a wait, and gave its name to another, which then confirmed. Going by the badge alone did not mend that. I infer that the badge passed with the name, as [it is meant to](../badges.md). It has no expected failure.
+A name that passes to another receiver was [a further bug](receipts-confirmed-by-the-heir-of-a-name.md).

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
+use prost::bytes::Bytes;
 use rankcast_topology::{Badge, Directory, Hash, Mesh, NodeId, StreamId};
 use rankcast_wire::{decode, encode};
 

@@ -144,7 +144,7 @@ fn a_job_is_not_resumed_for_other_addressees() {
 
 #[test]
 fn no_batch_is_committed_to_a_groups_former_member_once_apply_has_succeeded() {
-    let mut grid = with_a_group();
+    let mut grid = crate::receipts::add_a_group(Grid::running_with_manual_failover());
     grid.pipe("publish source-1 --timeout 50s --to east", b"a");
     // A dead writer may have left a signed batch with the keepers, which the next would commit.
     grid.kill("source-1");

@@ -12,7 +12,10 @@ use crate::{
 
 /// A deployment in which `receiver-1` is the group `east`.
 pub fn with_a_group() -> Grid {
-    let grid = Grid::running();
+    add_a_group(Grid::running())
+}
+
+pub fn add_a_group(grid: Grid) -> Grid {
     grid.edit("topology.toml", "name = \"receiver-1\"\n", "name = \"receiver-1\"\ngroups = ['East']\n");
     assert!(grid.ok("topology apply --yes --wait 50s").contains("groups [] -> [east]"));
     grid

@@ -74,6 +74,7 @@ async fn a_command_that_a_consumer_passed_over_is_not_confirmed_once_its_receive
     assert_eq!(next_batch(&mut consumer).await.seq, 2);
     consumer.ack().unwrap();
     consumer.flush().await.unwrap();
+    delete(&grid);
     pass_name(&mut grid);
     grid.publish("b");
     assert_eq!(next_batch(&mut consumer).await.seq, 3);

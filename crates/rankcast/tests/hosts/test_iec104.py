@@ -24,9 +24,9 @@ CONFIRMED, TERMINATED, NEGATIVE = 7, 10, 0x40
 class Plant:
     """A mesh with both gateways, and an RTU whose object 1 is a setpoint."""
 
-    def __init__(self, grid):
+    def __init__(self, grid, *flags):
         self.grid, self.gateways, self.operated, self.on_operate = grid, {}, [], lambda: None
-        grid.init(rate=2000)
+        grid.init(*flags, rate=2000)
         grid.start()
         (grid / "stations.csv").write_text("Common Address;Receiver\n17;receiver-1\n18;receiver-2\n")
         self.rtu = c104.Server(ip="127.0.0.1", port=2405)
@@ -165,7 +165,8 @@ def test_a_burst_keeps_its_order_and_a_takeover_is_followed(plant):
     assert plant.operated == list(range(101))
 
 
-def test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out(plant):
+def test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out(grid):
+    plant = Plant(grid, "--manual-failover")
     master = BareMaster()
     assert master.set(-1) == CONFIRMED | NEGATIVE, "the RTU's own refusal"
     assert master.set(1, station=99) == 46 | NEGATIVE
