@@ -9,7 +9,7 @@ use rankcast_plan::TopUps;
 use rankcast_topology::Hash;
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
-use super::FlightId;
+use super::{FlightId, unread::Unread};
 use crate::{
     format::{Packet, Preview, Unpacker},
     generations::Generations,
@@ -117,6 +117,7 @@ pub struct Inbox {
     pub stale: Budget,
     /// Times that the caller may be told of a missing plan.
     pub reminders: Budget,
+    pub unread: Unread,
 }
 
 impl Default for Inbox {
@@ -129,6 +130,7 @@ impl Default for Inbox {
             forgeries: Budget::new(100.0, 16),
             stale: Budget::new(2000.0, 2000),
             reminders: Budget::new(20.0, 2),
+            unread: Unread::default(),
         }
     }
 }
@@ -176,6 +178,9 @@ impl Inbox {
             self.asking.forget(serial);
             if matches!(slot.state, State::Unlabelled | State::Previewed(_) | State::AwaitingPlan) {
                 out.count(Counter::ParcelsDropped, 1);
+            }
+            if matches!(slot.state, State::AwaitingPlan) {
+                self.unread.keep_refused(slot.unpacker, out);
             }
         }
     }

@@ -9,6 +9,7 @@
 
 mod inbox;
 mod lateness;
+mod unread;
 mod window;
 
 use std::{
@@ -20,7 +21,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, StreamId};
+use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
 use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era};
 
 pub use self::window::FlightId;
@@ -242,7 +243,7 @@ impl Gate {
                 None => State::Refused,
             };
             if matches!(slot.state, State::Refused) {
-                slot.unpacker = Unpacker::default();
+                inbox.unread.keep_refused(std::mem::take(&mut slot.unpacker), out);
                 out.count(Counter::ParcelsDropped, 1);
             }
         }
@@ -412,6 +413,23 @@ impl Gate {
     /// The terms and route of a flight whose packets have just passed.
     pub fn flight(&mut self, header: &Hash) -> Option<(Terms, Arc<Route>)> {
         self.window.get(header).map(|fresh| (fresh.terms.clone(), Arc::clone(&fresh.route)))
+    }
+
+    /// Keeps the trail of a parcel that has passed, and that nothing here needs any more.
+    pub fn leave_unread(&mut self, arrival: Arrival, out: &Outbox) -> Option<()> {
+        let (evidence, fresh) = (arrival.evidence?, self.window.get(&arrival.header)?);
+        let inbox = self.inboxes.get_mut(&fresh.route.feeds[arrival.parcel.feed].link?)?;
+        inbox.unread.keep(fresh.terms.header(), arrival.generations, evidence, out)
+    }
+
+    /// The trails that relays have sent, and that were dropped unread since the last call.
+    pub fn take_unread(&mut self) -> Vec<(Seq, Bytes)> {
+        let mut all = Vec::new();
+        for (&link, inbox) in self.inboxes.iter_mut().filter(|(_, inbox)| !inbox.unread.trails.is_empty()) {
+            let may_lie = self.mesh.neighbour(self.node, link).is_some_and(|far| far.role == Role::Relay);
+            all.extend(inbox.unread.trails.drain(..).filter(|_| may_lie));
+        }
+        all
     }
 
     pub fn newest_routes(&self) -> impl Iterator<Item = &Route> {

@@ -78,12 +78,13 @@ impl Transit {
         }
     }
 
-    /// Takes part of a parcel from a link.
-    pub fn arrive(&mut self, arrival: Arrival, relay: &mut Relay) {
-        let Arrival { parcel, generations, finished, evidence, packets, .. } = arrival;
+    /// Takes part of a parcel from a link. It leaves the evidence there if no stage needs the packets.
+    pub fn arrive(&mut self, arrival: &mut Arrival, relay: &mut Relay) {
+        let Arrival { parcel, generations, finished, .. } = *arrival;
         self.progress.note(parcel.feed, generations, finished);
         if let Some(stage) = self.wanting(parcel.feed, generations) {
-            self.take(stage, parcel, evidence.map(Evidence::into_voucher), packets, relay);
+            let voucher = arrival.evidence.take().map(Evidence::into_voucher);
+            self.take(stage, parcel, voucher, std::mem::take(&mut arrival.packets), relay);
         }
     }
 

@@ -116,11 +116,19 @@ impl Recent {
         }
     }
 
-    /// Takes out the latest emission of the generation that holds `seq`.
-    pub fn remove(&mut self, seq: Seq) -> Option<Packets> {
+    fn position(&self, seq: Seq) -> Option<usize> {
         self.packets.front().filter(|(_, oldest)| oldest.header.first <= seq)?;
-        let at = self.packets.iter().rposition(|(_, packets)| packets.seqs().contains(&seq))?;
-        let (_, packets) = self.packets.remove(at)?;
+        self.packets.iter().rposition(|(_, packets)| packets.seqs().contains(&seq))
+    }
+
+    /// The latest emission of the generation that holds `seq`.
+    pub fn get(&self, seq: Seq) -> Option<&Packets> {
+        Some(&self.packets[self.position(seq)?].1)
+    }
+
+    /// Takes out what [`Self::get`] gives.
+    pub fn remove(&mut self, seq: Seq) -> Option<Packets> {
+        let (_, packets) = self.packets.remove(self.position(seq)?)?;
         self.bytes -= weight(packets.bytes());
         Some(packets)
     }

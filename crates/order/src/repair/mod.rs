@@ -17,6 +17,7 @@ pub(crate) use held::Packets;
 pub(crate) use parcel::Dispatch;
 pub use part::SpoiledPart;
 use rankcast_wire::{Counter, Outbox, decode};
+pub(crate) use referrals::Referrer;
 pub(crate) use rush::Rush;
 pub(crate) use supply::{Arrival, Supply};
 

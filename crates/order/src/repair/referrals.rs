@@ -7,8 +7,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Format, LinkId, Role};
-use rankcast_wire::{Budget, Generation, Outbox, Seq, Time, Topic};
+use rankcast_topology::{Format, Hash, LinkId, NodeId, Role};
+use rankcast_wire::{Budget, Generation, Identity, Outbox, Seq, Time, Topic};
 
 use super::{held::Corrected, part::MAX_TRAIL_BYTES};
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The longest path that a topology may have.
-pub(super) const MOST_HOPS: u8 = 64;
+const MOST_HOPS: u8 = 64;
 /// The bytes a second that trails may take of a link, which is about what a source audits, and their share of a capped one.
 const FLOW: (u64, f64) = (128 << 10, 0.05);
 /// What a message takes beside its trail.
@@ -28,11 +28,81 @@ const PACE: Duration = Duration::from_millis(5);
 /// The bytes of trails that may wait from one link: two seconds' worth, so that a naming is still in time.
 const WAITING_BYTES: usize = 2 * FLOW.0 as usize;
 
+/// Sends trails on their way to a source.
+pub(crate) struct Referrer {
+    /// What is left of each link's [`FLOW`].
+    room: BTreeMap<LinkId, Budget>,
+    /// The ways that this node's own trails take, with the topology that they were found in.
+    ways: Option<(Hash, [Vec<LinkId>; 3])>,
+    secret: [u8; 32],
+}
+
+impl Referrer {
+    pub fn new(identity: &Identity) -> Self {
+        Self { room: BTreeMap::new(), ways: None, secret: identity.seed("referrals") }
+    }
+
+    /// Sends a trail by a way that no relay can foresee, since the liar may be on the nearest, and drop it.
+    pub fn refer(&mut self, seq: Seq, trail: Bytes, routes: &Routes, out: &mut Outbox) {
+        self.ways.take_if(|(topology, _)| *topology != routes.mesh.hash());
+        let (_, ways) = self.ways.get_or_insert_with(|| {
+            let shortest = way_to_a_source(routes, &[]);
+            let ways = [Vec::new(), way_to_a_source(routes, &shortest), shortest];
+            (routes.mesh.hash(), ways.map(|way| way.into_iter().rev().map(|(link, _)| link).collect()))
+        });
+        let lot = blake3::keyed_hash(&self.secret, &seq.to_le_bytes()).as_bytes()[0];
+        let way = ways[usize::from(lot) % ways.len()].clone();
+        self.pass_up(seq, trail, (MOST_HOPS, way), routes, out);
+    }
+
+    /// Sends a trail over the next link of its way, or else toward the nearest source, if the link has room.
+    pub fn pass_up(
+        &mut self,
+        seq: Seq,
+        trail: Bytes,
+        (hops, mut way): (u8, Vec<LinkId>),
+        routes: &Routes,
+        out: &mut Outbox,
+    ) {
+        let (mesh, hops) = (&routes.mesh, hops.min(MOST_HOPS));
+        let fits = trail.len() <= MAX_TRAIL_BYTES && way.len().max(1) <= hops.into();
+        if mesh.format < Format::Six || !fits || out.is_overloaded() {
+            return;
+        }
+        let mut open = routes.routes();
+        open.retain(|route| mesh.nodes.get(&route.node).is_some_and(|far| far.role != Role::Keeper));
+        let link = way.pop().filter(|&next| open.iter().any(|route| route.link == next)).or_else(|| {
+            way.clear();
+            open.iter().filter(|route| route.near).min_by_key(|route| route.distance).map(|route| route.link)
+        });
+        let Some(link) = link else { return };
+        let room = self.room.entry(link).or_insert_with(|| {
+            let capacity = mesh.links.get(&link).and_then(|it| it.seen_from(routes.node)?.0.capacity);
+            let flow = capacity.map_or(FLOW.0, |bits| (FLOW.1 * bits as f64 / 8.0) as u64).clamp(1, FLOW.0);
+            Budget::new(flow as f64, flow)
+        });
+        if room.take(out.now, (trail.len() + size_of_val(&way[..]) + OVERHEAD) as u64) {
+            out.send(link, Topic::Repair, &RepairMessage::Unchecked { seq, trail, hops: hops - 1, way });
+        }
+    }
+}
+
+/// The shortest way through relays to a source, among those that share the fewest relays with `other`.
+fn way_to_a_source(routes: &Routes, other: &[(LinkId, NodeId)]) -> Vec<(LinkId, NodeId)> {
+    let (mesh, node) = (&routes.mesh, routes.node);
+    let sources =
+        mesh.streams.get(&routes.stream).into_iter().flat_map(|stream| stream.sources.iter().copied());
+    let ways = mesh.search(sources, Some(node), |_, (shared, hops): (usize, usize), far| {
+        let is_open = far.node == node || far.role == Role::Relay && mesh.carries(far.node, routes.stream);
+        is_open.then(|| (shared + usize::from(other.iter().any(|&(_, relay)| relay == far.node)), hops + 1))
+    });
+    ways.back_from(node).take(MOST_HOPS.into()).collect()
+}
+
+/// The trails that wait for a source's audit.
 #[derive(Default)]
 pub(super) struct Referrals {
-    /// On a relay: what is left of each link's [`FLOW`].
-    room: BTreeMap<LinkId, Budget>,
-    /// On a source: each link's trails. The links take turns, so that a flood on one hides nothing on another.
+    /// Each link's trails. The links take turns, so that a flood on one hides nothing on another.
     waiting: VecDeque<(LinkId, VecDeque<(Seq, Bytes)>)>,
     /// Until when the first trail waits for its batch to come from the keepers.
     fetching: Option<Time>,
@@ -40,31 +110,7 @@ pub(super) struct Referrals {
 }
 
 impl Referrals {
-    /// Sends a trail toward the nearest source, if the link has room.
-    pub fn pass_up(&mut self, seq: Seq, trail: Bytes, hops: u8, routes: &Routes, out: &mut Outbox) {
-        let mesh = &routes.mesh;
-        if mesh.format < Format::Six || hops == 0 || trail.len() > MAX_TRAIL_BYTES || out.is_overloaded() {
-            return;
-        }
-        let near = routes.routes().into_iter().filter(|route| route.near);
-        let near =
-            near.filter(|route| mesh.nodes.get(&route.node).is_some_and(|far| far.role != Role::Keeper));
-        let Some(link) = near.min_by_key(|route| route.distance).map(|route| route.link) else { return };
-        let room = self.room.entry(link).or_insert_with(|| {
-            let capacity = mesh.links.get(&link).and_then(|it| it.seen_from(routes.node)?.0.capacity);
-            let flow = capacity.map_or(FLOW.0, |bits| (FLOW.1 * bits as f64 / 8.0) as u64).clamp(1, FLOW.0);
-            Budget::new(flow as f64, flow)
-        });
-        if room.take(out.now, (trail.len() + OVERHEAD) as u64) {
-            out.send(
-                link,
-                Topic::Repair,
-                &RepairMessage::Unchecked { seq, trail, hops: hops.min(MOST_HOPS) - 1 },
-            );
-        }
-    }
-
-    /// On a source: puts a trail in line for an audit.
+    /// Puts a trail in line for an audit.
     pub fn take(&mut self, link: LinkId, seq: Seq, trail: Bytes) {
         let at = self.waiting.iter().position(|&(from, _)| from == link).unwrap_or_else(|| {
             self.waiting.push_back((link, VecDeque::new()));

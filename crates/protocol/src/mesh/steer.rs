@@ -118,6 +118,10 @@ impl Steer {
     pub fn review(&mut self, mesh: &Mesh, board: &Board, named: BTreeSet<NodeId>, now: Time) {
         let conditions = self.conditions(mesh, board, named, now);
         self.hear_complaints(mesh, board, now);
+        // A receiver's grace runs from its first start.
+        for (_, due) in self.unserved.values_mut().filter(|(it, _)| board.is_unstarted(mesh, it.receiver)) {
+            *due = Some(now + UNSERVED_FOR);
+        }
         let mut not_before = Time(0);
         let due = match &self.planned {
             None => now,

@@ -20,6 +20,9 @@ use crate::{Note, Output};
 
 /// Each has one number, and a plan for each of its turns.
 const ROTAS_KEPT: usize = 4;
+/// A source keeps older plans of its own, to audit lies under them: so many at most, in so many bytes as they are signed.
+/// That is `retention_s` of the quickest planning in a small mesh, and several rotas for a thousand nodes.
+const OWN_KEPT: (usize, usize) = (512, 2 << 20);
 const TOPOLOGIES_KEPT: usize = 3;
 /// Plans are read and sent on the delivery path, so a message counts once more for each of these.
 const BYTES_PER_TOKEN: usize = 32 << 10;
@@ -80,6 +83,8 @@ pub struct Plans {
     meshes: VecDeque<Mesh>,
     /// Newest first.
     held: VecDeque<BoundPlan>,
+    /// Those that this node has signed under any of `meshes`, newest first.
+    own: VecDeque<BoundPlan>,
     /// From each link, the latest rota's worth of messages with plans for a topology that has not come yet.
     early: BTreeMap<LinkId, Vec<Bytes>>,
     budgets: BTreeMap<LinkId, Budget>,
@@ -94,6 +99,7 @@ impl Plans {
             stream,
             meshes: VecDeque::from([identity.mesh.clone()]),
             held: VecDeque::new(),
+            own: VecDeque::new(),
             early: BTreeMap::new(),
             budgets: BTreeMap::new(),
             sent: BTreeMap::new(),
@@ -105,6 +111,11 @@ impl Plans {
         self.held.iter().find(|held| held.plan.hash() == hash)
     }
 
+    /// A held plan, or an older one that this node has signed.
+    pub fn for_audit(&self, hash: Hash) -> Option<&BoundPlan> {
+        self.held.iter().chain(&self.own).find(|held| held.plan.hash() == hash)
+    }
+
     /// Passes on what the live path came upon: plans to ask for, and proofs for the mesh lane.
     pub fn follow_up(&mut self, missing: Vec<MissingPlan>, proofs: Vec<Proof>, out: &mut Output) {
         for MissingPlan { hash, link } in missing {
@@ -113,7 +124,7 @@ impl Plans {
             }
         }
         for proof in proofs {
-            let plan = proof.plan().and_then(|hash| self.get(hash)).cloned();
+            let plan = proof.plan().and_then(|hash| self.for_audit(hash)).cloned();
             out.notes.extend(plan.map(|plan| (Lane::Mesh, Note::Proof(Box::new((proof, plan))))));
         }
     }
@@ -130,6 +141,13 @@ impl Plans {
         let change = base.map(|BoundPlan { plan: base, .. }| {
             let (delta, signature) = (plan.signed().delta_from(base.signed()), plan.signed().signature());
             Change { hash: plan.hash(), base: base.hash(), delta, signature }
+        });
+        self.own.push_front(bound.clone());
+        self.own.truncate(OWN_KEPT.0);
+        let mut bytes = 0;
+        self.own.retain(|own| {
+            bytes += own.plan.signed().size();
+            bytes <= OWN_KEPT.1 && self.meshes.iter().any(|mesh| mesh.hash() == own.mesh.hash())
         });
         self.add(bound, None, change, out);
     }

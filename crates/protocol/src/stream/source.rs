@@ -123,6 +123,7 @@ impl Machine for Source {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
         self.handled = io.now;
+        let brings_plan = matches!(input, Input::Message { topic: Topic::Plan, .. });
         if let Input::Request(Request::Publish { publish, .. }) = &input
             && publish.made.is_some_and(|stamp| self.order.doubts(stamp, io.now))
         {
@@ -207,6 +208,9 @@ impl Machine for Source {
             out.clock = Some(clock);
         }
         let now = io.now;
+        if brings_plan {
+            self.culprits.resume(&self.me, &mut self.plans, out);
+        }
         for referred in self.order.referred() {
             self.culprits.stored(referred, &self.me, &mut self.plans, out);
         }

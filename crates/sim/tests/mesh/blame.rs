@@ -62,6 +62,19 @@ fn a_source_that_keeps_restarting_calls_nobody_unserved() {
     rig.drain();
 }
 
+#[test]
+fn a_receiver_that_first_starts_long_after_the_mesh_is_not_called_unserved() {
+    let mut rig = Rig::new(&trunk());
+    rig.change(&trunk().receiver("new", &["a", "b"]), "operator");
+    rig.wait(15_000);
+    rig.start("new");
+    rig.wait(10_000);
+    assert_eq!(alarms(&mut rig, "s"), [""; 0]);
+    rig.world.kill(rig.id("new"));
+    rig.wait(10_000);
+    assert_eq!(alarms(&mut rig, "s").len(), 1);
+}
+
 /// The receiver's link from `b` has this capacity, for a stream of 1.2 Mbit/s.
 fn beside_a_narrow_uplink(mbit: f64) -> Sample {
     let relays = Sample::new().stream("s", &["a", "b"]).attach("m", Role::Monitor, &["a", "b"]);

@@ -34,6 +34,7 @@ mod starved;
 mod suspicions;
 mod tamper;
 mod trunks;
+mod unread;
 mod ways_in;
 mod withholding;
 mod workers;

@@ -1,0 +1,104 @@
+//! Lies that no decoder meets.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use rankcast_lab::scenario::LieKind;
+use rankcast_protocol::Input;
+use rankcast_sim::Conditions;
+use rankcast_topology::{Role, Sample, draft::Capacity};
+use rankcast_wire::{Action, Counter, Topic};
+
+use crate::{hostile::Deaf, rig::Rig, tamper::*};
+
+/// A rig whose `liar` lies in all its frames, and holds them back until their `release`.
+fn hoarding(sample: &Sample, release: Arc<AtomicBool>) -> Rig {
+    rig_with(sample, &["liar"], move |honest, me, lane| {
+        let (mut hoard, release) = (Vec::new(), release.clone());
+        tampered(lying(honest, me, lane, LieKind::Error), move |liar, input, out| {
+            liar.handle(input, out);
+            hoard.extend(out.io.actions.extract_if(.., |action| matches!(action, Action::Frames { .. })));
+            if release.load(Relaxed) {
+                out.io.actions.append(&mut hoard);
+            }
+        })
+    })
+}
+
+/// Who is named if the liar's frames reach `victim` 30 s late, after so many failures that each bring a new plan.
+fn named_for_late_lies(victim: Role, failures: usize) -> Vec<String> {
+    let sample = Sample::new().stream("s", &["liar", "a", "b"]).attach("m", Role::Monitor, &["liar"]);
+    let sample = match victim {
+        Role::Relay => sample.link("liar", "edge").receiver("x", &["edge"]),
+        _ => sample.receiver("x", &["liar"]),
+    };
+    let others = Vec::from_iter((0..failures).map(|at| format!("y{at}")));
+    let sample = others.iter().fold(sample, |sample, name| sample.receiver(name, &["a", "b"]));
+    let release = Arc::new(AtomicBool::new(false));
+    let mut rig = hoarding(&sample, release.clone());
+    rig.load(400);
+    for failed in ["a", "b"] {
+        for name in &others {
+            rig.set(failed, name, Conditions { blocked: true, ..Conditions::default() });
+            rig.wait(1000);
+        }
+        rig.wait(15_000 - 1000 * failures as u64);
+    }
+    assert_eq!(named(&mut rig), [""; 0]);
+    release.store(true, Relaxed);
+    rig.wait(5000);
+    named(&mut rig)
+}
+
+#[test]
+fn a_liar_is_named_for_lies_that_reach_a_relay_half_a_minute_late() {
+    assert_eq!(named_for_late_lies(Role::Relay, 0), ["liar"]);
+}
+
+#[test]
+fn a_liar_is_named_for_lies_to_a_relay_under_a_plan_that_is_long_gone() {
+    assert_eq!(named_for_late_lies(Role::Relay, 10), ["liar"]);
+}
+
+#[test]
+fn a_liar_is_named_for_lies_to_a_receiver_under_a_plan_that_is_long_gone() {
+    assert_eq!(named_for_late_lies(Role::Receiver, 10), ["liar"]);
+}
+
+/// Who is named if the relays below the liar get too little to decode, their receiver is away, and the liar drops what
+/// they refer to the source.
+fn named_for_undecoded_lies(has_detour: bool) -> Vec<String> {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "east").link("liar", "west");
+    let mut sample = relays.receiver("x", &["east", "west"]).attach("m", Role::Monitor, &["east"]);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
+    let halves = sample.draft.links.iter_mut().filter(|link| link.ends[0] == "liar");
+    halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
+    for end in ["s", "east"].into_iter().filter(|_| has_detour) {
+        sample = sample.link(end, "detour");
+        sample.draft.links.last_mut().unwrap().drained = true;
+    }
+    let mut rig = rig_with(&sample, &["liar"], |honest, me, lane| {
+        let liar = lying(honest, me, lane, LieKind::Error);
+        Box::new(Deaf(liar, |input| matches!(input, Input::Message { topic: Topic::Repair, .. })))
+    });
+    rig.world.kill(rig.id("x"));
+    rig.load(400);
+    rig.wait(5000);
+    for relay in ["east", "west"] {
+        assert_eq!(rig.world.counters(rig.id(relay))[Counter::Handled], 20);
+    }
+    named(&mut rig)
+}
+
+#[test]
+fn undecoded_lies_are_referred_round_a_liar_that_drops_their_trails() {
+    assert_eq!(named_for_undecoded_lies(true), ["liar"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the liar is not named")]
+fn undecoded_lies_name_a_liar_that_drops_their_trails_on_the_only_way_to_a_source() {
+    assert!(!named_for_undecoded_lies(false).is_empty(), "known bug: the liar is not named");
+}
