@@ -81,7 +81,7 @@ Auditors count an unanswered request against their extra turns. A flat second fo
 ## The lab's eased liar
 
 The lab's liar had been [eased](bugs/lab-liar-hid-its-packets.md), from giving up its last 64 lies to a second of them. The harder form is a liar that hides its packets, and the hardest gives up none.
-`second-liar-at-the-full-rate-hidden` is that, and holds on 8 seeds of 8. With quarantine off the argument above applies, and it fails on 7 of 8. That is `failing/second-liar-hidden-and-unquarantined`. Copying there [was tried](bugs/naming-second-liar-with-quarantine-off.md).
+`second-liar-at-the-full-rate-hidden` is that, and holds on 8 seeds of 8. With quarantine off the argument above applied, and it failed on 7 of 8. That is `second-liar-hidden-and-unquarantined`, [since mended](bugs/naming-second-liar-with-quarantine-off.md).
 
 ## What stays impossible
 

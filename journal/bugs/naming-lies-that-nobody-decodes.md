@@ -10,6 +10,6 @@ It fetches a batch that it no longer holds from its keepers, one at a time, and 
 
 **Cost.** While such children are away or behind: up to 128 KB a second toward the source, or 5% of a capped link, and up to 5% of a core at the source.
 
-**What stays.** A liar on the trails' way to the source can drop them. Above 200 trails a second, the source audits only some. None of these lies is ever delivered.
+**What stays.** A liar on the trails' only way to a source can [drop them](naming-referred-trails-go-astray.md). Above 200 trails a second, the source audits only some. None of these lies is ever delivered.
 
 **Test.** `scenarios/lies-end-undecoded-in-a-relays-store.toml` was an expected failure.

@@ -1,6 +1,6 @@
 # With quarantine off, a second liar hides under the first
 
-**It is open. A fix was built, and taken back.**
+It was a known bug. A first fix was taken back, and the second stands.
 
 **Cause.** With `quarantine = false` the planner is not told of named relays, so their children go on mixing. [A mix of hidden packets cannot be checked](../containing-liars.md).
 
@@ -14,6 +14,9 @@ Copies bring no new spares, which shows even without jitter. This is `lab sim sc
 | mixing | 0 | 19.3 | 24.4 | 1.87 |
 | copying | 9 | 22.8 | 48.1 | 1.99 |
 
-**Left to try.** Have the liar's children decode, as under quarantine, once auditors' requests have gone unanswered for a second or two.
+**Fix.** From format 6, a receiver whose auditor finds a relay `unverifiable` says so in its link report. Sources then have the named relays' children decode or copy, as under quarantine, but keep the liars in their plans.
+That lasts while they are named, or until the source restarts. Below a lone liar that answers auditors, nothing changes.
 
-**Tests.** `scenarios/failing/second-liar-hidden-and-unquarantined.toml` and `a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off` are expected failures.
+**Cost.** Below a liar that hides its packets, or where inquiries time out, quarantine's costs now apply with it off: children decode, and those with less than rank n copy and lose their dormant feeds. A lying receiver can bring that on too, but only below a named relay.
+
+**Tests.** `scenarios/second-liar-hidden-and-unquarantined.toml` and `a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off` were expected failures.

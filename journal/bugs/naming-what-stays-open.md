@@ -31,10 +31,10 @@ On seed 6 of `scenarios/failing/starved-receivers-name-a-liar.toml`, the liar's 
 The first of them works through its backlog, meets an error at 25.9 s, and names the liar 1.8 s later. So the audit is not what waits, and no other node has the lie.
 Reading the newest frames first might meet it sooner. That was not built.
 
-## Late lies that end at a relay
+## Undecoded lies below a liar that is the only way to a source
 
-A relay drops the packets of a flight that it is done with, or whose plan is long gone, unread. They spoil no generation, and the link shows as `withholding`.
-`scenarios/failing/late-lies-end-at-a-relay.toml` shows it. The relay could [refer their trails](naming-lies-that-nobody-decodes.md) to a source, but would have to read every late flight, which an overloaded mesh has most of. That was not built.
+[Trails now go round a liar](naming-referred-trails-go-astray.md) where they can. If it is the only way, drops them and answers no repair, then no honest node has both a trail and its batch.
+Relays that each hold half could pool their packets, but their only common neighbours are the liar and the receivers that are away. `unread.rs` has the expected failure.
 
 ## False bytes
 

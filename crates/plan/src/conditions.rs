@@ -11,6 +11,8 @@ use crate::Loss;
 pub struct Conditions {
     /// Relays to use only where no other path exists.
     pub quarantined: BTreeSet<NodeId>,
+    /// Named relays that plans go on using, as quarantine is off. Like a quarantined one's, their packets are not mixed.
+    pub contained: BTreeSet<NodeId>,
     /// Directions that carry nothing. A plan keeps them only for those with no other path, who are
     /// then served at once when the link is back.
     pub down: BTreeSet<(LinkId, NodeId)>,

@@ -165,7 +165,8 @@ impl Trial<'_> {
     }
 
     fn duty(&self, stage: &Stage, outputs: &[Output], may_copy: bool) -> (Duty, Taint) {
-        let (n, Conditions { quarantined, falsifying, .. }) = (self.ground.tariff.n, self.conditions);
+        let (n, Conditions { quarantined, contained, falsifying, .. }) =
+            (self.ground.tariff.n, self.conditions);
         let is_falsified =
             |feed: &Feed| feed.link.is_some_and(|link| falsifying.contains(&(link, stage.node)));
         let flows = || stage.feeds.iter().flat_map(|feed| slice(feed, outputs, n).take(feed.flow.into()));
@@ -178,7 +179,9 @@ impl Trial<'_> {
             .unwrap_or(Taint::Clean)
         {
             Taint::Mixed => (Duty::Mix, Taint::Mixed),
-            _ if quarantined.contains(&stage.node) => (Duty::Mix, Taint::Convicted),
+            _ if quarantined.contains(&stage.node) || contained.contains(&stage.node) => {
+                (Duty::Mix, Taint::Convicted)
+            }
             // It may not mix bytes that its parent has not signed, but it can correct them.
             Taint::Clean if gets_all && stage.feeds.iter().any(is_falsified) => (Duty::Decode, Taint::Clean),
             Taint::Clean => (Duty::Mix, Taint::Clean),

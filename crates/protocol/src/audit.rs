@@ -38,6 +38,7 @@ impl AuditLane {
                     out.notes.extend(told.map(|lane| (lane, Note::Distrust(link, key))));
                 }
                 Verdict::Unverifiable { relay } => {
+                    out.notes.push((Lane::Mesh, Note::Unverifiable));
                     if self.unverifiable.entry(relay).or_insert(Budget::new(0.05, 1)).take(out.io.now, 1) {
                         out.io.event(Event::Unverifiable { relay: self.me.mesh.node_name(relay) });
                     }

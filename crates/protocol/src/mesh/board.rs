@@ -101,6 +101,7 @@ impl Board {
         let explains = findings.more.overloaded && !said.more.overloaded
             || findings.more.overloaded_senders.len() > said.more.overloaded_senders.len();
         let urgent = renewed
+            || findings.more.unverifiable && !said.more.unverifiable
             || (explains && charges.is_subset(&charged))
             || grave(&findings) != grave(&said)
             || findings.starved.iter().any(|stream| !said.starved.contains(stream))
@@ -288,6 +289,12 @@ impl Board {
                 held.findings.links.iter().filter(move |(link, _)| mesh.neighbour(node, *link).is_some());
             own.map(move |(link, finding)| ((*link, node), finding))
         })
+    }
+
+    /// Whether a receiver says that it cannot check a relay below a liar.
+    pub fn has_unverifiable(&self, mesh: &Mesh) -> bool {
+        let is_receiver = |node| mesh.nodes.get(node).is_some_and(|node| node.role == Role::Receiver);
+        self.held.iter().any(|(node, held)| held.findings.more.unverifiable && is_receiver(node))
     }
 
     /// Whether a neighbour says that this node withholds a stream.

@@ -66,6 +66,9 @@ pub struct MoreFindings {
     pub overloaded: bool,
     /// From format 6: the links that a receiver charges, and whose senders have told it that they are short of it.
     pub overloaded_senders: Vec<LinkId>,
+    /// From format 6, with quarantine off: whether a receiver has lately been unable to check a relay below a liar.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unverifiable: bool,
 }
 
 impl Findings {

@@ -62,6 +62,8 @@ pub struct Steer {
     /// The newest conditions, and when to plan for them.
     wanted: Option<(Conditions, Time)>,
     probation: BTreeMap<Direction, Probation>,
+    /// With quarantine off, the named relays whose errors may have hidden another's. They stay so while they are named.
+    contained: BTreeSet<NodeId>,
     /// Relays that seem dead, and since when.
     silent: BTreeMap<NodeId, Time>,
     /// The receivers that the plans fail, each with the time to say so, unless that is done.
@@ -100,6 +102,7 @@ impl Steer {
             churn: Churn::default(),
             wanted: None,
             probation: BTreeMap::new(),
+            contained: BTreeSet::new(),
             silent: BTreeMap::new(),
             unserved: BTreeMap::new(),
             reminder: Time(0),
@@ -132,7 +135,8 @@ impl Steer {
             Some((topology, planned, at)) => {
                 let worse = !conditions.down.is_subset(&planned.down)
                     || !conditions.suspect.is_subset(&planned.suspect);
-                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined);
+                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined)
+                    || !conditions.contained.is_subset(&planned.contained);
                 let is_certain = is_convicted || *topology != mesh.hash();
                 let broken = is_certain || worse && self.hurried;
                 if !is_certain {
@@ -318,6 +322,9 @@ impl Steer {
         }
         if mesh.quarantine {
             conditions.quarantined = named;
+        } else {
+            self.contained = if board.has_unverifiable(mesh) { named } else { &self.contained & &named };
+            conditions.contained = self.contained.clone();
         }
         conditions
     }

@@ -89,6 +89,8 @@ pub struct Watch {
     streams: BTreeMap<StreamId, Stream>,
     /// Until when this node's repairs count as queueing.
     backlogged_until: Time,
+    /// When an auditor last failed to check a relay below a liar.
+    pub unverifiable_at: Option<Time>,
     /// When the node was last seen to run.
     ran: Option<Time>,
 }
@@ -302,6 +304,7 @@ impl Watch {
             starved: starved.map(|(&id, _)| id).collect(),
             more: Tail(MoreFindings {
                 never_up: never_up.map(|(&link, _)| link).collect(),
+                unverifiable: within(self.unverifiable_at, MEMORY),
                 ..MoreFindings::default()
             }),
         }

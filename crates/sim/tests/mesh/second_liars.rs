@@ -79,12 +79,8 @@ fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the second liar is not named")]
 fn a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off() {
-    assert!(
-        second_liar_is_named(&unquarantined(two_liars()), true, &[]),
-        "known bug: the second liar is not named"
-    );
+    assert!(second_liar_is_named(&unquarantined(two_liars()), true, &[]));
 }
 
 /// Under format 4 the relays with half of each batch mix, and the colluder among them is not named.
