@@ -16,4 +16,4 @@ Each of these has two histories that look the same to every party that is left, 
 | A repeated command | Saving "begun" before each command, and skipping a begun one. | That skips a command which was killed before it acted. The argument holds, but not for the silence: [a start now warns](bugs/consumers-repeat-without-a-warning.md). |
 | A pipe's reader | Taking back the last group when the reader goes. | `subscribe` into `head -1` would then never move on, and a reader may crash after `subscribe` has ended. It holds. `subscribe` now says how far a reader that has gone had read. |
 | A parent that reads after the exit | A process that outlives the command. | [Fixed](bugs/consumers-subscribe-waits-for-its-parent.md) for a pipe, and not for a socket. |
-| A shared output file | Sharing only while each batch is one line. | [Built, and undone](bugs/consumers-shared-output-file-is-refused.md). |
+| A shared output file | Sharing only while each batch is one line. | [Fixed at the second attempt](bugs/consumers-shared-output-file-is-refused.md). |

@@ -73,17 +73,3 @@ fn a_subscriber_with_a_position_ends_though_its_parent_reads_a_socket_only_after
     eventually("its end or its warning", || has_ended() || grid.read("notices").contains("ends only once"));
     assert!(has_ended(), "known bug: it waits for its parent");
 }
-
-#[test]
-#[should_panic(expected = "known bug: a shared output file is refused")]
-fn two_subscribers_with_positions_append_to_one_file() {
-    let grid = running();
-    grid.publish("a");
-    let append = |command| {
-        let out = fs::File::options().create(true).append(true).open(grid.path("out")).unwrap();
-        Running(grid.command(command).stdout(out).spawn().unwrap())
-    };
-    let _first = append("subscribe receiver-1 --from oldest --position other");
-    eventually("its line", || grid.read("out") == "a\n");
-    assert!(append(ONE).wait().success(), "known bug: a shared output file is refused");
-}

@@ -141,16 +141,6 @@ fn nothing_is_cut_off_a_file_after_a_run_that_has_failed_with_its_output_whole()
 }
 
 #[test]
-fn two_subscribers_with_positions_cannot_share_a_file() {
-    let grid = Grid::running();
-    let open = || File::options().append(true).create(true).open(grid.path("out")).unwrap();
-    let _first = Running(grid.command(SUBSCRIBE).stdout(open()).spawn().unwrap());
-    eventually("a position", || grid.path("at").exists());
-    let second = grid.command(&format!("{SUBSCRIBE}2")).stdout(open()).output().unwrap();
-    assert!(String::from_utf8(second.stderr).unwrap().contains("give each its own"));
-}
-
-#[test]
 fn an_empty_position_file_is_an_error() {
     let grid = Grid::running();
     for empty in ["", "\n\n", "\u{feff}"] {

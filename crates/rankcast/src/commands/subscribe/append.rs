@@ -7,19 +7,16 @@ use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::{FileExt, MetadataExt},
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    time::Duration,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
 use anyhow::{Context, Result};
-use rustix::fs::{FlockOperation, fcntl_lock};
 
-use super::format::Format;
+use super::{
+    format::Format,
+    sharing::{Sharing, cut_if_settled},
+};
 
-/// No line of any format is as long.
-const MAX_LINE_BYTES: u64 = 1 << 17;
-/// Another program's write grows the file page by page, and must not pass for half a line.
-const TO_SETTLE: Duration = Duration::from_millis(200);
 /// The first line of a note.
 const NOTE_BYTES: u64 = 69;
 
@@ -29,20 +26,30 @@ pub struct Note {
     boot: String,
     /// Whether the disk shows that the output has a batch of several lines.
     has_long_batches: AtomicBool,
+    /// A repair of such a batch goes back to the noted length, which must be past what other subscribers wrote.
+    shared_up_to: AtomicU64,
+    pub sharing: Sharing,
 }
 
 impl Note {
     pub fn new(file: File) -> Self {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into();
-        Self { file, boot, has_long_batches: false.into() }
+        Self { file, boot, has_long_batches: false.into(), shared_up_to: 0.into(), sharing: Sharing::new() }
+    }
+
+    /// Begins a run, with the output whole.
+    pub fn begin(&self, file: &File, format: Format) -> Result<()> {
+        self.sharing.join(file, has_lines(format), || {
+            self.repair(file)?;
+            self.sharing.cut_half_line(file)?;
+            self.file.set_len(NOTE_BYTES)?;
+            self.write(file, format, file.metadata()?.len())
+        })
     }
 
     /// Cuts off what a run that crashed left of its last batch. Only lines show where a batch ends, and can lie among
     /// other programs' output. A file in any other format goes back to the noted length.
-    pub fn repair(&self, file: &File, format: Format) -> Result<()> {
-        let taken = "another subscriber with a position writes to this file; give each its own, or use --out";
-        let lock = || fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).context(taken);
-        lock()?;
+    fn repair(&self, file: &File) -> Result<()> {
         let (note, len) = (io::read_to_string(&self.file).unwrap_or_default(), file.metadata()?.len());
         let mut words = note.strip_prefix(&identity(file)?).unwrap_or_default().split_whitespace();
         let (unit, mut number) = (words.next(), || words.next().and_then(|word| word.parse().ok()));
@@ -52,41 +59,46 @@ impl Note {
                 Some(_) if words.next().is_some_and(|boot| boot != self.boot) => Ok(noted),
                 _ if unit != Some("lines") => Ok(noted),
                 Some((start, end)) if (noted..len).contains(&start) && len < end => Ok(start),
-                _ => end_of_lines(noted, len),
+                _ => self.sharing.end_of_lines(noted, len),
             };
             let whole = whole.context("cannot read the output to see if a crash cut it short; use --out")?;
-            std::thread::sleep(if whole < len { TO_SETTLE } else { Duration::ZERO });
-            if whole < len && file.metadata()?.len() == len {
-                cut(file, whole)?;
-                tracing::warn!("cut off {} bytes that a crash left at the output's end", len - whole);
-            }
+            cut_if_settled(file, whole, len)?;
         }
-        // Closing the copy that was read has released the lock.
-        lock()?;
-        self.file.set_len(NOTE_BYTES)?;
-        self.write(file, format, file.metadata()?.len())
+        Ok(())
     }
 
     /// It has one size, so that a full disk takes it too.
     pub fn write(&self, file: &File, format: Format, whole: u64) -> Result<()> {
-        let unit = if matches!(format, Format::Raw | Format::Framed) { "bytes" } else { "lines" };
+        if file.metadata()?.len() < self.shared_up_to.load(SeqCst) {
+            // The file has been rotated.
+            self.shared_up_to.store(0, SeqCst);
+        }
+        let whole = whole.max(self.shared_up_to.load(SeqCst));
+        let unit = if has_lines(format) { "lines" } else { "bytes" };
         self.file.write_all_at(format!("{}{unit} {whole:20}\n", identity(file)?).as_bytes(), 0)?;
         Ok(self.file.sync_all()?)
     }
 
     /// Notes where a write will lie, if a line's end in it need not be the end of one of its `records`.
-    pub fn expect(&self, file: &File, bytes: &[u8], records: usize) -> io::Result<()> {
+    pub fn expect(&self, file: &File, bytes: &[u8], records: usize) -> Result<()> {
         if bytes.iter().filter(|&&byte| byte == b'\n').count() <= records {
             return Ok(());
         }
         let start = file.metadata()?.len();
+        if self.sharing.reserve(file)? {
+            // Linux reports a failed write once to each opening, and a save must hear of it too.
+            self.sharing.reader()?.sync_data()?;
+            self.shared_up_to.store(start, SeqCst);
+            self.write(file, Format::Lines, start)?;
+        }
         let line = format!("{start:20} {:20} {}\n", start + bytes.len() as u64, self.boot);
         self.file.write_all_at(line.as_bytes(), NOTE_BYTES)?;
-        if self.has_long_batches.swap(true, SeqCst) { Ok(()) } else { self.file.sync_all() }
+        if self.has_long_batches.swap(true, SeqCst) { Ok(()) } else { Ok(self.file.sync_all()?) }
     }
 
     /// Says that the run has ended with its output whole.
-    pub fn clear(&self) -> io::Result<()> {
+    pub fn clear(&self, file: &File) -> io::Result<()> {
+        self.sharing.leave(file)?;
         self.file.write_all_at(&[super::run_lock::ENDED], 0)
     }
 }
@@ -98,7 +110,7 @@ pub fn take_back(mut file: &File, bytes: u64) -> io::Result<u64> {
 }
 
 /// The next run may inherit the offset, so that moves too.
-fn cut(mut file: &File, len: u64) -> io::Result<u64> {
+pub fn cut(mut file: &File, len: u64) -> io::Result<u64> {
     file.set_len(len).and_then(|()| file.seek(SeekFrom::End(0)))
 }
 
@@ -109,10 +121,6 @@ fn identity(file: &File) -> io::Result<String> {
     Ok(format!("{:20} {:20} ", metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
-/// Where the last whole line ends, of those between `noted` and `len`.
-fn end_of_lines(noted: u64, len: u64) -> io::Result<u64> {
-    let start = noted.max(len.saturating_sub(MAX_LINE_BYTES));
-    let mut tail = vec![0; (len - start) as usize];
-    File::open("/proc/self/fd/1")?.read_exact_at(&mut tail, start)?;
-    Ok(tail.iter().rposition(|&byte| byte == b'\n').map_or(noted, |at| start + at as u64 + 1))
+fn has_lines(format: Format) -> bool {
+    !matches!(format, Format::Raw | Format::Framed)
 }

@@ -8,6 +8,7 @@ mod format;
 mod position_file;
 mod pump;
 mod run_lock;
+mod sharing;
 mod sink;
 mod socket;
 mod stdout;

@@ -70,7 +70,7 @@ impl Stdout {
             let is_blind = file.is_terminal() || kind.is_socket() && socket.is_none();
             ensure!(!is_blind, refusal("skip what this terminal's or socket's reader leaves unread"));
             ensure!(!is_short || format != Format::Json, refusal("leave half a line in a pipe this short"));
-            kind.is_file().then(|| note.repair(&file, format)).transpose()?;
+            kind.is_file().then(|| note.begin(&file, format)).transpose()?;
         }
         let (note, whole) = (note.filter(|_| kind.is_file()), file.metadata()?.len().into());
         let (opened, (group_bytes, written, may_be_torn, ends)) = (Instant::now(), Default::default());
@@ -163,8 +163,10 @@ impl Sink for Stdout {
         // Those before a bad one are still written.
         let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
         let encoded = records.iter().try_for_each(encode);
+        let turn = self.note.as_ref().map(|note| note.sharing.turn(&self.file)).transpose()?;
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
         self.write_runs(&bytes, &ends, shared)?;
+        drop(turn);
         self.wait_until(|| {
             let unread = self.unread()?;
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
@@ -213,7 +215,7 @@ impl Sink for Stdout {
 impl Drop for Stdout {
     fn drop(&mut self) {
         if let Some(note) = self.note.as_ref().filter(|_| !self.may_be_torn.load(SeqCst))
-            && let Err(cause) = note.clear()
+            && let Err(cause) = note.clear(&self.file)
         {
             tracing::warn!("the next start may cut off what others append to the output: {cause}");
         }
