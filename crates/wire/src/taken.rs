@@ -95,6 +95,24 @@ impl Taken {
         true
     }
 
+    /// Puts in doubt what was left out from a number on, as a later run may get those batches again.
+    pub fn in_doubt_from(&self, from: Seq) -> Self {
+        let split = |reading: &Reading| {
+            if reading.left_out.last().is_none_or(|last| last.end <= from) {
+                return [Some(reading.clone()), None];
+            }
+            let (first, from) = (reading.run.seqs.start, from.max(reading.run.seqs.start));
+            let doubted = Reading { repeats_below: Seq::MAX, ..reading.part(from..reading.next) };
+            [(first < from).then(|| reading.part(first..from)), Some(doubted)]
+        };
+        Self(self.0.iter().flat_map(split).flatten().collect())
+    }
+
+    /// Whether any batch from this number on was left out.
+    pub fn leaves_out_from(&self, from: Seq) -> bool {
+        self.0.iter().filter_map(|reading| reading.left_out.last()).any(|last| from < last.end)
+    }
+
     /// How many readings and ranges it holds.
     pub fn size(&self) -> usize {
         self.0.iter().map(|reading| 1 + reading.left_out.len()).sum()
@@ -126,6 +144,16 @@ impl Taken {
 }
 
 impl Reading {
+    fn part(&self, Range { start, end }: Range<Seq>) -> Self {
+        let left_out = self.left_out.iter().map(|seqs| seqs.start.max(start)..seqs.end.min(end));
+        Self {
+            run: Run { seqs: start..self.run.seqs.end, ..self.run },
+            next: end,
+            left_out: left_out.filter(|seqs| !seqs.is_empty()).collect(),
+            ..*self
+        }
+    }
+
     fn spans(&self) -> impl DoubleEndedIterator<Item = Span<'_>> {
         let Self { run, next, left_out, repeats_below, .. } = self;
         (0..=left_out.len()).flat_map(move |at| {

@@ -1,6 +1,6 @@
 //! How far the runs under a consumer's name may have read at this receiver, whatever they have acknowledged.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rankcast_wire::Seq;
 
@@ -13,6 +13,8 @@ pub(super) struct Exposure {
     is_reading: bool,
     /// Whether anything was unsettled when the node last stopped. The maps cover only the time since.
     was_interrupted: bool,
+    /// The streams in which the holder has had a batch that no earlier run can have had.
+    passed: BTreeSet<String>,
 }
 
 impl Exposure {
@@ -35,20 +37,27 @@ impl Exposure {
         }
     }
 
+    pub fn pass_earlier_runs(&mut self, stream: &str) {
+        self.passed.insert(stream.into());
+    }
+
     /// Returns whether that is news.
     pub fn end(&mut self, reached: HashMap<String, Seq>) -> bool {
         let reached: HashMap<_, _> =
             reached.into_iter().map(|(stream, next)| (stream.to_lowercase(), next)).collect();
+        // A run that leaves batches unread may have stopped short of where the interrupted one was.
+        let is_through = |(stream, sent)| self.passed.contains(stream) || reached.get(stream) >= Some(sent);
+        let has_passed = self.is_reading && !reached.is_empty() && self.holder.iter().all(is_through);
         self.holder
             .iter_mut()
             .for_each(|(stream, sent)| *sent = reached.get(stream).map_or(0, |&next| next.min(*sent)));
-        // A run that began has told its application of the interruption.
-        let is_told = !reached.is_empty() && std::mem::take(&mut self.was_interrupted);
-        std::mem::take(&mut self.is_reading) || is_told
+        let is_settled = has_passed && std::mem::take(&mut self.was_interrupted);
+        std::mem::take(&mut self.is_reading) || is_settled
     }
 
     /// The name has a new holder.
     pub fn hand_over(&mut self) {
+        self.passed.clear();
         (self.earlier_runs, self.holder, self.is_reading) = (self.bounds(), BTreeMap::new(), false);
     }
 

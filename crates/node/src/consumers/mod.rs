@@ -40,14 +40,32 @@ use crate::{
 /// What a stream's lane must be told of the consumers when it starts.
 pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterator<Item = Input> + use<> {
     let stream = if let Lane::Stream(id) = lane { Some(mesh.stream_name(id).to_lowercase()) } else { None };
-    let taken = move |mut it: Consumer| {
-        Some(Request::Taken { taken: Some(it.taken.remove(stream.as_ref()?)?), consumer: it.name })
-    };
+    let taken = shared.consumers.read(|table| {
+        let tell = |it: Consumer| {
+            Some(Request::Taken {
+                taken: Some(table.receipts(&it.name, stream.as_ref()?)?),
+                consumer: it.name,
+            })
+        };
+        Vec::from_iter(table.list().into_iter().filter_map(tell))
+    });
     let answers = match (lane, shared.consumers.answers.get()) {
         (Lane::Stream(id), Some(answers)) => answers.briefing(id),
         _ => Vec::new(),
     };
-    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).chain(answers).map(Input::Request)
+    taken.into_iter().chain(answers).map(Input::Request)
+}
+
+/// Tells a lane what a consumer has taken. One that is too busy hears at the next acknowledgement, which clients repeat.
+fn tell_lane(shared: &Shared, consumer: &str, stream: &str) {
+    let Some(lane) = lock(&shared.view).mesh.stream_named(stream).map(Lane::Stream) else { return };
+    // Under the table's lock, so that no statement overtakes a later one.
+    shared.consumers.read(|table| {
+        let taken = table.receipts(consumer, stream);
+        let bytes = size_of::<Mail>() + taken.as_ref().map_or(0, Taken::size) * size_of::<Reading>();
+        let taken = Input::Request(Request::Taken { consumer: consumer.to_lowercase(), taken });
+        shared.mailbox(lane).offer(Mail::Input(lane, taken), Class::Notes, bytes);
+    });
 }
 
 /// Keeps a lane's records of the batches that it has had, for the next start.
@@ -86,10 +104,7 @@ impl Consumers {
             reached.into_iter().for_each(|reached| table.end(&consumer.name, reached));
             Ok(consumer)
         })?;
-        consumer
-            .taken
-            .iter()
-            .for_each(|(stream, taken)| self.tell_lane(&consumer.name, stream, Some(taken.clone())));
+        consumer.taken.keys().for_each(|stream| tell_lane(&self.0, &consumer.name, stream));
         Ok(consumer)
     }
 
@@ -125,14 +140,6 @@ impl Consumers {
         self.0.consumers.read(|table| table.is_plain(name, stream, seq))
     }
 
-    /// A lane that is too busy for this hears at the next acknowledgement, which clients repeat.
-    fn tell_lane(&self, consumer: &str, stream: &str, taken: Option<Taken>) {
-        let Some(lane) = lock(&self.0.view).mesh.stream_named(stream).map(Lane::Stream) else { return };
-        let bytes = size_of::<Mail>() + taken.as_ref().map_or(0, Taken::size) * size_of::<Reading>();
-        let taken = Input::Request(Request::Taken { consumer: consumer.into(), taken });
-        self.0.mailbox(lane).offer(Mail::Input(lane, taken), Class::Notes, bytes);
-    }
-
     /// Claims the holder's name for a subscription, and takes the positions that it has `brought` for acknowledged.
     pub fn hold(&self, holder: &Holder, brought: Vec<Position>) -> Result<(Hold, Consumer), Refusal> {
         let (call, (end, ended)) = (self.0.ticket(), oneshot::channel());
@@ -154,7 +161,7 @@ impl Consumers {
     pub fn delete(&self, name: &str) -> Result<(), Refusal> {
         let taken = self.get(name).map(|consumer| consumer.taken).unwrap_or_default();
         saver::change(&self.0, |table| table.delete(name))?;
-        taken.keys().for_each(|stream| self.tell_lane(&name.to_lowercase(), stream, None));
+        taken.keys().for_each(|stream| tell_lane(&self.0, name, stream));
         Ok(())
     }
 
@@ -212,7 +219,7 @@ impl Hold {
             table.take(&self.name, stream, Vec::new())
         });
         if taken.is_some() {
-            Consumers(self.shared.clone()).tell_lane(&self.name, stream, taken);
+            tell_lane(&self.shared, &self.name, stream);
         }
     }
 }

@@ -150,8 +150,13 @@ fn run(shared: &Shared) {
         state.is_urgent = false;
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
+        let positions = Vec::from_iter(consumers.iter().map(|it| (it.name.clone(), it.positions.clone())));
         let synced = store.answers.get().map_or(Ok(()), Answers::sync);
         let saved = save(&shared.folder, file::encode(consumers, store.host.get().copied()).as_bytes());
+        for (name, positions) in positions.iter().filter(|_| saved.is_ok()) {
+            let streams = lock(&store.state).table.note_saved(name, positions);
+            streams.iter().for_each(|stream| super::tell_lane(shared, name, stream));
+        }
         if let mut kept = lock(&store.names)
             && saved.is_ok()
             && *kept != names

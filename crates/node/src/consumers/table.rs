@@ -178,6 +178,8 @@ pub(super) struct Table {
 struct Entry {
     owner: String,
     positions: BTreeMap<String, Position>,
+    /// The numbers of those that the disk holds.
+    saved: BTreeMap<String, Seq>,
     handed: BTreeMap<String, Handed>,
     taken: BTreeMap<String, Taken>,
     /// The last holder.
@@ -200,10 +202,11 @@ impl Table {
     pub fn restore(consumers: Vec<Consumer>) -> Self {
         let entry =
             |Consumer { name, owner, positions, taken, holder, holder_born, is_unsettled, .. }| {
+                let saved = numbers(&positions);
                 let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
                 let (born, exposure) =
                     (holder_born.filter(Birth::is_of_this_boot), Exposure::restore(is_unsettled));
-                (name, Entry { owner, positions, taken, holder, born, exposure, ..Entry::default() })
+                (name, Entry { owner, positions, saved, taken, holder, born, exposure, ..Entry::default() })
             };
         let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
         Self {
@@ -332,6 +335,9 @@ impl Table {
         let stream = stream.to_lowercase();
         let entry =
             self.entries.get_mut(&name.to_lowercase()).filter(|it| it.positions.contains_key(&stream))?;
+        if readings.iter().any(|it| it.repeats_below < it.next) {
+            entry.exposure.pass_earlier_runs(&stream);
+        }
         if let Some(handed) = entry.handed.get_mut(&stream) {
             readings.extend(handed.settle(crate::now(), || RandomState::new().hash_one(())));
         }
@@ -341,6 +347,22 @@ impl Table {
         taken.trim(MOST_TAKEN.min(SHARED_TAKEN / self.positions));
         self.version += u64::from(is_news);
         is_news.then(|| taken.clone())
+    }
+
+    /// What a writer may hear. A crash would bring back a batch that was left out beyond the saved position.
+    pub fn receipts(&self, name: &str, stream: &str) -> Option<Taken> {
+        let (entry, stream) = (self.entries.get(&name.to_lowercase())?, stream.to_lowercase());
+        Some(entry.taken.get(&stream)?.in_doubt_from(entry.saved.get(&stream).copied().unwrap_or(0)))
+    }
+
+    /// Notes that the disk holds a consumer's positions. Returns the streams whose receipts that may change.
+    pub fn note_saved(&mut self, name: &str, positions: &[Position]) -> Vec<String> {
+        let Some(entry) = self.entries.get_mut(name) else { return Vec::new() };
+        let before = std::mem::replace(&mut entry.saved, numbers(positions));
+        let waited = |(stream, taken): &(&String, &Taken)| {
+            taken.leaves_out_from(before.get(*stream).copied().unwrap_or(0))
+        };
+        entry.taken.iter().filter(waited).map(|(stream, _)| stream.clone()).collect()
     }
 
     pub fn close(&mut self, name: &str, call: u64) {
@@ -460,6 +482,10 @@ impl Entry {
             connected: !self.calls.is_empty() || self.presence.strong_count() > 0,
         }
     }
+}
+
+fn numbers(positions: &[Position]) -> BTreeMap<String, Seq> {
+    positions.iter().map(|it| (it.stream.to_lowercase(), it.next)).collect()
 }
 
 /// A consumer's name in lower case, if it is one.

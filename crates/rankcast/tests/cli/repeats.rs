@@ -1,6 +1,6 @@
 //! No command runs twice without a warning, and none is skipped for a position that the receiver knows it has lost.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use rankcast_client::Unconfirmed;
 
@@ -105,4 +105,52 @@ async fn the_reply_to_a_repeat_that_is_left_out_reaches_a_wait_that_names_its_co
     again.reply("north", 1, "too old".into()).await.unwrap();
     again.ack().unwrap();
     assert_eq!(confirmer(&grid).replies(1, &took()).await.unwrap()[0].payload, "too old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_is_reported_as_left_out_only_once_no_crash_can_bring_it_back() {
+    let grid = settled();
+    let draft = grid.path("receiver-1/.consumers.new");
+    fs::create_dir(&draft).unwrap();
+    grid.publish("a");
+    let mut consumer = breakers(&grid, ["receiver-1"]);
+    next_batch(&mut consumer).await;
+    grid.publish("b c");
+    next_batch(&mut consumer).await.set_taken(false);
+    next_batch(&mut consumer).await;
+    consumer.ack().unwrap();
+    assert_eq!(confirmer(&grid).wait(3, &took()).await, Ok(()));
+    let waited = confirmer(&grid).wait(2, &took().timeout(Duration::from_secs(1))).await;
+    assert!(matches!(waited, Err(Unconfirmed::Lacking { .. })), "{waited:?}");
+    drop(consumer);
+    fs::remove_dir(&draft).unwrap();
+    let waited = confirmer(&grid).wait(2, &took()).await;
+    assert!(matches!(waited, Err(Unconfirmed::LeftOut { .. })), "{waited:?}");
+}
+
+#[test]
+fn a_short_run_after_a_crash_of_consumer_and_receiver_leaves_the_warning_for_the_next() {
+    let mut grid = running();
+    grid.publish("a b c");
+    kill_after(&grid, CONSUME, "a");
+    let saved = || fs::read_to_string(grid.path("receiver-1/consumers")).unwrap_or_default();
+    eventually("the save", || saved().contains("\"is_unsettled\":true"));
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    grid.delivers("receiver-1", "a b c");
+    assert_eq!([(); 3].map(|()| warns(&grid, CONSUME)), [true; 3]);
+    grid.publish("d");
+    assert!(!warns(&grid, CONSUME));
+}
+
+#[test]
+fn a_run_has_marked_its_lock_before_a_batch_comes_that_would_have_to_wait_for_that_disk() {
+    let (grid, command) = (running(), "subscribe receiver-1 --from oldest --position at --exec ./act");
+    let mut subscriber = spawn(&grid, command);
+    eventually("a position", || grid.path("at").exists());
+    assert_eq!(grid.read("at.lock"), "+");
+    subscriber.signal(rustix::process::Signal::TERM);
+    subscriber.wait();
+    grid.publish("a");
+    assert!(!warns(&grid, command));
 }

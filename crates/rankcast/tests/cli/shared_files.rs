@@ -59,3 +59,16 @@ fn batches_that_are_not_single_lines_are_refused_a_shared_file() {
     assert!(grid.read("notices").contains("give each its own"));
     assert_eq!(grid.read("out"), "a\n");
 }
+
+#[test]
+fn the_warning_of_a_crash_ends_no_half_line_if_it_goes_to_the_output_too() {
+    let (grid, first) = with_one_subscriber();
+    drop(first);
+    output(&grid).write_all(b"half").unwrap();
+    grid.publish("b");
+    let mut again =
+        grid.command("subscribe receiver-1 --from oldest --position first --format lines --count 1");
+    assert!(again.stdout(output(&grid)).stderr(output(&grid)).status().unwrap().success());
+    let out = grid.read("out");
+    assert!(out.contains("may repeat") && !out.contains("half"), "{out}");
+}

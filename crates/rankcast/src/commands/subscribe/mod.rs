@@ -124,6 +124,10 @@ pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let file = args.position.as_deref().map(PositionFile::open).transpose()?;
     let sink = open_sink(&args, file.as_ref())?;
+    // Standard error may go to the output, where an earlier line would have ended half a batch before its repair.
+    if file.as_ref().is_some_and(|file| file.may_repeat) {
+        tracing::warn!("the last run may have written more than it saved, so this start may repeat batches");
+    }
     let stop = stop::signal(|| "stopped while the output was busy: the next start may repeat some".into())?;
     let shared = Arc::new(Shared { stopped: rankcast_service::stop_flag()?, ..Shared::default() });
     block_on(async {

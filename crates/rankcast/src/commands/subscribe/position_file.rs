@@ -19,6 +19,8 @@ pub struct PositionFile {
     /// By [`key`].
     pub positions: BTreeMap<String, Position>,
     unsaved: bool,
+    /// Whether the last run may have written more than it saved.
+    pub may_repeat: bool,
     /// Two subscribers would overwrite each other's progress. It holds the output's [`Note`](super::append::Note).
     pub lock: File,
 }
@@ -31,10 +33,10 @@ impl PositionFile {
 
     /// For a process that has inherited the lock.
     pub fn inherit(path: &Path) -> Result<Self> {
-        Self::open_with(path, |_| Ok(()))
+        Self::open_with(path, |_| Ok(false))
     }
 
-    fn open_with(path: &Path, take: impl FnOnce(&File) -> io::Result<()>) -> Result<Self> {
+    fn open_with(path: &Path, take: impl FnOnce(&File) -> io::Result<bool>) -> Result<Self> {
         // A save replaces the file, and must not replace a link to it.
         let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
         let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
@@ -46,14 +48,15 @@ impl PositionFile {
             .truncate(false)
             .open(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
-        take(&lock).with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
+        let may_repeat =
+            take(&lock).with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
         let exists = path.try_exists().with_context(|| format!("cannot read {name}"))?;
         let text = if exists { text::read(path)?.text } else { String::new() };
         let remedy = "restore it, or delete it and give --from";
         ensure!(!exists || !text.trim().is_empty(), "{name} is empty, so its positions are lost: {remedy}");
         let positions = parse(&text, &name.to_string())?;
-        Ok(Self { path: path.into(), positions, unsaved: false, lock })
+        Ok(Self { path: path.into(), positions, unsaved: false, may_repeat, lock })
     }
 
     pub fn set(&mut self, position: Position) {

@@ -99,7 +99,7 @@ impl<'a> Pump<'a> {
         }
         self.save()?;
         join(&mut self.saving).await?;
-        if let Some(file) = self.file.as_ref().filter(|_| self.records > 0) {
+        if let Some(file) = self.file.as_ref().filter(|file| self.records > 0 || !file.may_repeat) {
             // A command that failed may have acted.
             let has_failed =
                 self.shared.acknowledged.load(SeqCst) < self.records && !self.sink.has_lost_reader();
@@ -125,7 +125,13 @@ impl<'a> Pump<'a> {
 
     async fn follow(&mut self) -> Result<()> {
         let (mut left, mut end) = (self.args.count.unwrap_or(u64::MAX), Ok(()));
-        let mut has_written = false;
+        // No batch is taken meanwhile, as it would age unseen behind a disk that stalls.
+        if let Some(lock) = self.file.as_ref().map(|file| file.lock.try_clone()).transpose()? {
+            self.writing.spawn_blocking(move || {
+                run_lock::begin_writing(&lock);
+                Ok(())
+            });
+        }
         let mut saves = time::interval(SAVE_INTERVAL);
         saves.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
         // What was accepted before a refusal is still written.
@@ -144,7 +150,7 @@ impl<'a> Pump<'a> {
                 written = join(&mut self.writing), if !self.writing.is_empty() => written.and_then(|()| self.advance())?,
                 // Linux reports a failed write to the disk only once, so no later save may pass it.
                 saved = join(&mut self.saving), if !self.saving.is_empty() => saved.inspect_err(|_| self.file = None)?,
-                _ = saves.tick(), if self.saving.is_empty() => self.must_save = true,
+                _ = saves.tick(), if self.saving.is_empty() && self.group.0.is_empty() => self.must_save = true,
                 event = next, if left > 0 => {
                     left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
                     end = event.map_err(Into::into).and_then(|event| self.accept(event));
@@ -152,12 +158,7 @@ impl<'a> Pump<'a> {
                 }
                 () = async {}, if is_idle && !self.group.0.is_empty() => {
                     let (sink, shared, (group, _)) = (self.sink.clone(), self.shared.clone(), std::mem::take(&mut self.group));
-                    let lock = self.file.as_ref().filter(|_| !std::mem::replace(&mut has_written, true));
-                    let lock = lock.map(|file| file.lock.try_clone()).transpose()?;
-                    self.writing.spawn_blocking(move || {
-                        lock.iter().for_each(run_lock::begin_writing);
-                        sink.write(&group, &shared)
-                    });
+                    self.writing.spawn_blocking(move || sink.write(&group, &shared));
                 }
             }
         }

@@ -11,8 +11,9 @@ pub const WATCHING: u8 = b'=';
 /// The watcher has saved the position, and is about to exit.
 pub const WATCHED: u8 = b'~';
 
-/// Fails if another run holds the lock, and waits for a watcher.
-pub fn take(lock: &File) -> io::Result<()> {
+/// Fails if another run holds the lock, and waits for a watcher. Returns whether the last run may have written more than
+/// it saved.
+pub fn take(lock: &File) -> io::Result<bool> {
     if let Err(cause) = lock.try_lock() {
         match state(lock) {
             WATCHING => tracing::warn!("this run begins once the last one's output has all been read"),
@@ -21,13 +22,9 @@ pub fn take(lock: &File) -> io::Result<()> {
         }
         lock.lock()?;
     }
-    if matches!(state(lock), ENDED | WATCHED) {
-        set(lock, ENDED);
-    } else {
-        tracing::warn!("the last run may have written more than it saved, so this start may repeat batches");
-        set(lock, WRITING);
-    }
-    Ok(())
+    let has_ended = matches!(state(lock), ENDED | WATCHED);
+    set(lock, if has_ended { ENDED } else { WRITING });
+    Ok(!has_ended)
 }
 
 pub fn begin_writing(lock: &File) {
