@@ -122,3 +122,12 @@ def test_a_limit_holds_on_a_line_that_carries_replies_and_no_offers(mesh: Mesh) 
         line.request_delay = 3600
         with gives_up_after(8):
             publisher.send(b"second").result()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: a stalled line passes for a slow one for 6 s")
+def test_a_short_limit_holds_on_a_line_that_carries_replies_and_no_offers(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with line_to(mesh, "source-1") as line, Publisher("p", [line.path], give_up_after=2.5) as publisher:
+        line.request_delay = 3600
+        with gives_up_after(2.5):
+            publisher.send(b"second").result()

@@ -36,6 +36,8 @@ const RECEIVED: &str = "received";
 const SEAL_BYTES: usize = 40;
 /// A write that takes longer has met a disk that hangs, which must not stop a consumer.
 const TO_WRITE: Duration = Duration::from_millis(200);
+/// A power cut loses so much of the record of what was received. Syncing each would wear out flash.
+const TO_SYNC: Duration = Duration::from_secs(1);
 /// One write for each subscription that a stream allows. Behind a disk that hangs, later ones are given up.
 const MAX_JOBS: usize = 256;
 
@@ -139,6 +141,27 @@ impl Answers {
 
 impl Files {
     fn run(&self, jobs: mpsc::Receiver<(StreamId, Job)>) {
+        let (written, unsynced) = mpsc::sync_channel(4 * MAX_JOBS);
+        thread::scope(|scope| {
+            // No reply waits for these syncs.
+            _ = thread::Builder::new()
+                .name("received".into())
+                .spawn_scoped(scope, || self.sync_received(unsynced));
+            self.write(jobs, written);
+        });
+    }
+
+    /// Once its batches have expired, only that record shows that the receiver had them.
+    fn sync_received(&self, unsynced: mpsc::Receiver<StreamId>) {
+        while let Ok(first) = unsynced.recv() {
+            thread::sleep(TO_SYNC);
+            for stream in BTreeSet::from_iter(unsynced.try_iter().chain([first])) {
+                _ = self.open(stream, RECEIVED, OFlags::RDONLY).and_then(|file| file.sync_data());
+            }
+        }
+    }
+
+    fn write(&self, jobs: mpsc::Receiver<(StreamId, Job)>, written: mpsc::SyncSender<StreamId>) {
         let mut ends = BTreeMap::new();
         for (stream, job) in jobs {
             match job {
@@ -157,6 +180,7 @@ impl Files {
                     _ = self
                         .create(stream, RECEIVED)
                         .and_then(|file| file.write_all_at(&self.seal(stream, record), 0));
+                    _ = written.try_send(stream);
                 }
             }
         }

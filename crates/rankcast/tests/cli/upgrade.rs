@@ -444,3 +444,25 @@ fn apply_takes_a_sealed_streams_key_from_an_operator_whom_the_release_left_with_
         assert!(grid.ok("topology apply --key next.key --yes --all --wait 50s").contains(expected));
     }
 }
+
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: it runs an expired command")]
+fn the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahead() {
+    let mut grid = crate::consumers::running();
+    grid.publish("a unwanted");
+    grid.delivers("receiver-1", "a unwanted");
+    grid.write("after-a", "");
+    let today = mem::replace(&mut grid.binary, released());
+    let mut old = grid.spawn("subscribe receiver-1 --from oldest --exec ./act --count 2");
+    grid.binary = today;
+    eventually("the command", || grid.path("held").exists());
+    eventually("the order", || {
+        grid.run("log expire north --before 3 --yes --all --wait 50s", b"").status.success()
+    });
+    grid.publish("b");
+    grid.delivers("receiver-1", "b");
+    fs::remove_file(grid.path("held")).unwrap();
+    old.wait();
+    assert_eq!(crate::consumers::acted(&grid), "a b", "known bug: it runs an expired command");
+}

@@ -61,7 +61,9 @@ class Grid:
         return self.root / name
 
     def init(self, *flags: str, rate: int = 100) -> None:
-        failover = [] if "AUTO_FAILOVER" in os.environ or "--manual-failover" in flags else ["--manual-failover"]
+        failover = (
+            [] if "AUTO_FAILOVER" in os.environ or "--manual-failover" in flags else ["--manual-failover"]
+        )
         self.ok("init", ".", *failover, "--rate", str(rate), *flags)
 
     def names(self) -> list[str]:

@@ -281,3 +281,16 @@ def test_a_position_passes_no_file_until_the_folder_that_has_its_name_is_synced(
     grid.publish("second")
     assert process.wait(PATIENCE_S) == 1
     assert (grid / "at").read_text().endswith("/2\n")
+
+
+def test_a_receivers_record_of_its_batches_is_synced(grid, monkeypatch):
+    grid.init()
+    (grid / "syncs").touch()
+    with monkeypatch.context() as patch:
+        patch.setenv("SYNCS", str(grid / "syncs"))
+        patch.setenv("LD_PRELOAD", str(compiled(grid, "list_syncs.c")))
+        grid.start("receiver-1")
+    grid.start()
+    grid.publish("first")
+    grid.ok("subscribe", "receiver-1", "--from", "oldest", "--count", "1")
+    eventually("the sync", lambda: "consumers.received-0" in (grid / "syncs").read_text())

@@ -331,3 +331,40 @@ fn a_new_writer_takes_a_wait_for_an_expired_batch_without_being_told_its_address
     let has_failed = matches!(&rig.answer, Some(Answer::Failed(why)) if why.contains("whom it is for"));
     assert!(!has_failed, "known bug: nothing shows whom it was for");
 }
+
+#[test]
+#[should_panic(expected = "known bug: no chain of hashes leads to the log")]
+fn a_new_writer_confirms_an_expired_batch_whose_receiver_missed_a_later_one() {
+    let mut sample = two_paths().standby("t", &["a", "b"]);
+    sample.draft.streams[0].keep_s = Some(0);
+    let disk = Arc::new(std::sync::Mutex::new(None));
+    let mut rig = rig_with(&sample, &["x"], move |honest, _, lane| {
+        let (disk, mut found) = (disk.clone(), disk.lock().unwrap().clone().filter(|_| lane == STREAM));
+        tampered(honest, move |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            if let Some(record) = found.take() {
+                lane.handle(Input::Request(Request::Received(record)), out);
+            }
+            lane.handle(input, out);
+            if let Some(record) = out.received.take() {
+                *disk.lock().unwrap() = Some(record);
+            }
+            // The rig takes any gap for a failure.
+            out.io.actions.retain(|action| !matches!(action, Action::Reply(_)));
+        })
+    });
+    rig.load(400);
+    rig.wait(2000);
+    rig.world.kill(rig.id("x"));
+    rig.load(400);
+    rig.wait(70_000);
+    rig.world.start(rig.id("x"));
+    rig.wait(2000);
+    confirms_within(&mut rig, "s", 7, 3000);
+    rig.world.kill(rig.id("s"));
+    rig.world.request(rig.id("t"), STREAM, Request::Takeover { ticket: 0 });
+    rig.wait(2000);
+    let wait = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
+    let waited = ask(&mut rig, "t", wait).0;
+    assert_eq!(waited.left_out, []);
+    assert_eq!(waited.lacking, [], "known bug: no chain of hashes leads to the log");
+}
