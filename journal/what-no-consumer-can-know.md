@@ -17,3 +17,20 @@ Each of these has two histories that look the same to every party that is left, 
 | A pipe's reader | Taking back the last group when the reader goes. | `subscribe` into `head -1` would then never move on, and a reader may crash after `subscribe` has ended. It holds. `subscribe` now says how far a reader that has gone had read. |
 | A parent that reads after the exit | A process that outlives the command. | [Fixed](bugs/consumers-subscribe-waits-for-its-parent.md) for a pipe, and not for a socket. |
 | A shared output file | Sharing only while each batch is one line. | [Fixed at the second attempt](bugs/consumers-shared-output-file-is-refused.md). |
+
+## Checked by a third reader (a model)
+
+These were tried on paper, and none was built.
+
+| bug | what I tried against it | verdict |
+| --- | --- | --- |
+| A lost folder | Having the client remember that it has run, or the monitor keep names. | A consumer is for programs with no disk, and a monitor must not affect delivery. Keepers could hold the names, at the price of a new protocol in which receivers write to the log. That fix is left to try. |
+| A pipe's reader | Taking batches back if the reader's exit status is bad. | Only its parent learns that status, and a reader that fails may have acted. It holds. |
+| A repeated command | A supervisor that outlives the consumer, and records the command's exit. | A power cut or a service manager ends both. It holds. |
+| [A position beyond the head](bugs/consumers-position-beyond-the-head-is-taken.md) | Asking the keepers where the log ended. | They can say so only for now, and not for when the subscriber began. It holds until commits are timed in the log. |
+| [A dead run after a boot](who-holds-a-name.md) | Bounding its age by the machine's uptime, or saving its birth on the receiver's wall clock. | The first helps only if the boot came before the live run's start. The second lets another wrong clock repeat commands. Having the live run go on from the other's position is left to try. |
+| [A stalled line](bugs/clients-publisher-gives-up-late.md) | Giving up at the limit. | That fails a line which holds its bytes for 6 s. TCP's count of retransmissions would tell the two apart, though not behind a proxy, and is left to try. |
+| [A wait for an expired batch](bugs/receipts-are-lost-at-a-takeover.md) | Looking for a way in which it says "no". | It ends as `Unavailable`, or as `lacking`, and both mean unknown. "Left out" needs a history that the writer has checked. |
+
+A stale batch can stay `lacking` too. In one of ten runs of an outside checker, a receiver lost its disk at 63.1 s and came back at 66.8 s. Its consumer left out two batches from 65.6 s.
+An earlier run might have acted on them, for all that the receiver could know, so "left out" would have been a guess.

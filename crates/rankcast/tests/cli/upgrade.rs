@@ -448,7 +448,7 @@ fn apply_takes_a_sealed_streams_key_from_an_operator_whom_the_release_left_with_
 #[test]
 #[ignore = "needs a release's binary"]
 #[should_panic(expected = "known bug: it runs an expired command")]
-fn the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahead() {
+fn from_0_5_the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahead() {
     let mut grid = crate::consumers::running();
     grid.publish("a unwanted");
     grid.delivers("receiver-1", "a unwanted");
