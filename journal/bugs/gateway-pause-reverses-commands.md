@@ -6,12 +6,12 @@ Found by a tester (a model) of the clients and connectors, on real processes. 0.
 
 **Cause.** Sockets were read in any order. Between gateways, [my rule](gateway-second-gateway-reverses-commands.md) compared only the earliest that each command could have come.
 
-**Fix.** One rule at both gateways, in `precedence.rs`: a command follows another master's only if it came after that was read. The first batch's `valid_for` now shows how long ago that was, so no message changes.
+**Fix.** One rule at both gateways, in `precedence.rs`: a command follows another master's only if it came after that was read. A batch's `valid_for` now shows how long ago that was, so no message changes.
 
 **What failed.** I first took that from the batch's age. A tester (a model) of the fix showed that a far gateway's ages are too high for that.
 
 **What I did not choose.** The kernel's receive times: TCP merges segments, and gives a read only the last one's.
 
-**Cost.** Of two such commands one is refused, and it may be the later. A tester (a model) of the second fix saw that after a receiver's pause too, since a delay in the mesh now counts against the order. Commands within 60 ms of each other, or for different objects of a station, may still change places in a pause.
+**Cost.** Of two such commands one is refused, and it may be the later. A tester (a model) of the second fix saw that after a receiver's pause too, which is [mended](gateway-blip-refuses-the-later-command.md). Commands within 60 ms of each other, or for different objects of a station, may still change places in a pause.
 
-**Test.** `test_commands_that_came_while_their_gateways_were_paused_are_not_reversed`, in `hosts/test_connectors.py`.
+**Test.** `test_commands_that_came_while_their_gateways_were_paused_are_not_reversed` and `test_an_earlier_command_does_not_follow_a_far_gateways_later_one`, in `hosts/test_connectors.py`.

@@ -209,7 +209,10 @@ impl Carrier {
     async fn send(&self, command: &Command, request: Request, until: Duration) -> Result<Receipt, String> {
         self.gone.borrow().get(&command.receiver).cloned().map_or(Ok(()), Err)?;
         let (made, valid_for) = match (&request, clock::now()) {
-            (Request::Prepare(_), now) => (now, (command.read + self.valid_for).saturating_sub(now)),
+            (Request::Commit(_), now) => {
+                let held = now.saturating_sub(command.read);
+                (command.came + held, self.valid_for.saturating_sub(held))
+            }
             _ => (command.came, self.valid_for),
         };
         let queued = async {

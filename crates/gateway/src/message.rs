@@ -34,10 +34,11 @@ impl Ticket {
 /// A batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Hold this command, and do nothing yet. The batch's `valid_for` is less by the time since the command was read.
+    /// Hold this command, and do nothing yet. The batch dates from the earliest that the command can have come.
     #[serde(rename = "iec104_prepare")]
     Prepare(Asdu),
-    /// Give it to the RTU, and answer with the confirmation. The batch dates from the earliest that the command can have come.
+    /// Give it to the RTU, and answer with the confirmation. The batch turns stale when the first does, and its `valid_for` is
+    /// less by the time since the command was read.
     #[serde(rename = "iec104_commit")]
     Commit(Ticket),
     /// Answer with the termination.

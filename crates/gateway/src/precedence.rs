@@ -16,6 +16,25 @@ const REMEMBERED: Duration = Duration::from_secs(60);
 const TOGETHER: Duration = LOOK_EVERY.saturating_mul(3);
 pub const OVERTAKEN: &str = "another master's command for its object went first, and may be the later";
 
+/// A batch's times at the RTU's gateway.
+#[derive(Clone, Copy)]
+pub struct Dates {
+    /// By its age, which may be too high.
+    pub made: Instant,
+    pub arrived: Instant,
+    pub valid_for: Duration,
+}
+
+impl Dates {
+    /// The earliest that the command of this prepare came, and the latest that it was read. Each of its batches bounds the
+    /// reading, so a delay in the mesh counts only if it holds up both.
+    pub fn came_and_read(self, commit: Self) -> (Instant, Instant) {
+        let held = self.valid_for.saturating_sub(commit.valid_for);
+        let read = commit.arrived.checked_sub(held).map_or(self.arrived, |read| read.min(self.arrived));
+        (self.made.min(commit.made), read)
+    }
+}
+
 /// For each object, the sender of the last command that went on, and when that command was read.
 #[derive(Default)]
 pub struct Precedence(HashMap<Vec<u8>, (String, Instant)>);

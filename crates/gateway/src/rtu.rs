@@ -14,7 +14,7 @@ use tracing::{info, warn};
 use crate::{
     connection::Connection,
     message::{Answer, CONSUMER, Request, Ticket},
-    precedence::{OVERTAKEN, Precedence},
+    precedence::{Dates, OVERTAKEN, Precedence},
     session::Session,
     tickets::Tickets,
 };
@@ -156,17 +156,19 @@ impl Gateway {
             batch.stale.then_some("it is stale").or(rtu.is_none().then_some("the RTU is not connected"));
         let (asker, now) = ((stream, batch.seq), Instant::now());
         let made = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);
+        let dates = Dates { made, arrived: now, valid_for };
         match (request, obstacle) {
             (Request::Prepare(_), Some(obstacle)) => {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
             (Request::Prepare(command), None) => {
-                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, now + valid_for);
+                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, dates);
             }
             (Request::Commit(ticket), _) => {
                 let (is_overtaken, read) =
-                    self.tickets.command(ticket).map_or((false, now), |(command, stale_at)| {
-                        (self.precedence.is_overtaken(command, &batch.publisher, made), stale_at - valid_for)
+                    self.tickets.command(ticket).map_or((false, now), |(command, prepare)| {
+                        let (came, read) = prepare.came_and_read(dates);
+                        (self.precedence.is_overtaken(command, &batch.publisher, came), read)
                     });
                 let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {

@@ -7,7 +7,7 @@ use crate::{
     awaited::{Awaited, Settled},
     master::MOST_OPEN,
     message::{Answer, NEVER, TO_CONFIRM, TO_TERMINATE, Ticket},
-    precedence::OVERTAKEN,
+    precedence::{Dates, OVERTAKEN},
 };
 
 /// `A` stands for a batch that awaits its reply.
@@ -24,6 +24,7 @@ enum State<A> {
 struct Open<A> {
     ticket: Ticket,
     command: Asdu,
+    prepare: Dates,
     state: State<A>,
     termination: Option<Asdu>,
     until: Instant,
@@ -43,25 +44,22 @@ impl<A> Tickets<A> {
         Self { open, confirmations, answers }
     }
 
-    /// Holds a command that is stale by `stale_at`.
-    pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, stale_at: Instant) {
+    /// Holds a command.
+    pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, prepare: Dates) {
         if command.selects().is_none() {
             return self.answers.push((asker, Answer::Refused("it is no command".into())));
         } else if self.open.len() >= MOST_OPEN {
             return self.answers.push((asker, Answer::Refused("too many commands are open".into())));
         }
         // It is kept while the master's gateway waits, which a late commit can then still tell that nothing was done.
-        let until = stale_at + TO_CONFIRM;
-        self.open.push(Open { ticket, command, state: State::Prepared, termination: None, until });
+        let until = prepare.arrived + prepare.valid_for + TO_CONFIRM;
+        self.open.push(Open { ticket, command, prepare, state: State::Prepared, termination: None, until });
         self.answers.push((asker, Answer::Prepared(ticket)));
     }
 
-    /// The command that an unspent ticket is for, and by when it is stale.
-    pub fn command(&self, ticket: Ticket) -> Option<(&Asdu, Instant)> {
-        self.open
-            .iter()
-            .rfind(|open| open.ticket == ticket)
-            .map(|open| (&open.command, open.until - TO_CONFIRM))
+    /// The command that an unspent ticket is for, and the times of its first batch.
+    pub fn command(&self, ticket: Ticket) -> Option<(&Asdu, Dates)> {
+        self.open.iter().rfind(|open| open.ticket == ticket).map(|open| (&open.command, open.prepare))
     }
 
     /// Spends a ticket. Returns the command to send, unless there is an `obstacle`.
@@ -214,9 +212,13 @@ mod tests {
 
     const TICKET: Ticket = Ticket([7; 16]);
 
+    fn dates(now: Instant) -> Dates {
+        Dates { made: now, arrived: now, valid_for: Duration::ZERO }
+    }
+
     fn prepared(now: Instant) -> (Tickets<u8>, Asdu) {
         let (mut tickets, command) = (Tickets::new(), Asdu::new(&[45, 1, 6, 0, 17, 0, 1, 0, 0, 1]).unwrap());
-        tickets.prepare(0, TICKET, command.clone(), now);
+        tickets.prepare(0, TICKET, command.clone(), dates(now));
         tickets.answers.clear();
         (tickets, command)
     }
@@ -268,7 +270,7 @@ mod tests {
         }
 
         fn give(&mut self, number: u8, command: Asdu) {
-            self.0.prepare(0, Ticket([number; 16]), command, self.1);
+            self.0.prepare(0, Ticket([number; 16]), command, dates(self.1));
             assert!(self.0.commit(number, Ticket([number; 16]), None, self.1).is_some());
         }
 
@@ -392,7 +394,7 @@ mod tests {
     #[test]
     fn a_command_that_another_gateways_has_overtaken_is_refused() {
         let mut bay = Bay::new();
-        bay.0.prepare(0, TICKET, double(CLOSE, cause::ACTIVATION, 0), bay.1);
+        bay.0.prepare(0, TICKET, double(CLOSE, cause::ACTIVATION, 0), dates(bay.1));
         bay.order(2, OPEN);
         assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
         assert!(matches!(bay.0.answers.last(), Some((1, Answer::Refused(_)))));
@@ -401,7 +403,7 @@ mod tests {
     #[test]
     fn a_publisher_gets_no_ticket_for_what_is_no_command() {
         let (mut bay, reset) = (Bay::new(), Asdu::new(&[105, 1, 6, 0, 17, 0, 0, 0, 0, 1]).unwrap());
-        bay.0.prepare(0, TICKET, reset, bay.1);
+        bay.0.prepare(0, TICKET, reset, dates(bay.1));
         assert_eq!(bay.0.commit(1, TICKET, None, bay.1), None);
     }
 }
