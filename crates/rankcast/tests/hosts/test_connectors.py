@@ -2,6 +2,7 @@
 
 import json
 import os
+import queue
 import re
 import shutil
 import signal
@@ -9,8 +10,9 @@ import socket
 import statistics
 import struct
 import subprocess
+import threading
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -27,8 +29,8 @@ def working_plant(grid):
     return plant, master
 
 
-def patient_gateway(grid, port):
-    flags = [*SIDES["master"].replace("2404", str(port)).split(), "--valid-for", "20s"]
+def patient_gateway(grid, port, source="source-1"):
+    flags = [source, *SIDES["master"].replace("2404", str(port)).split()[1:], "--valid-for", "20s"]
     gateway = grid.process([RANKCAST, "gateway", "iec104", *flags], stderr=subprocess.PIPE)
     assert b"listening" in gateway.stderr.readline()
     master = BareMaster(port)
@@ -211,6 +213,67 @@ def signal_the_later_first(sides, number):
         time.sleep(0.3)
 
 
+def test_a_later_command_follows_another_gateways_that_the_mesh_held_up_beside_it(grid):
+    plant = Plant(grid)
+    (_, first), (_, second) = patient_gateway(grid, 2406), patient_gateway(grid, 2407)
+    for value in range(1, 9, 2):
+        grid.nodes["receiver-1"].send_signal(signal.SIGSTOP)
+        first.send(value)
+        time.sleep(1.5)
+        second.send(value + 1)
+        time.sleep(0.3)
+        grid.nodes["receiver-1"].send_signal(signal.SIGCONT)
+        first.answer()
+        assert (second.answer(), plant.operated[-1]) == (CONFIRMED, value + 1)
+
+
+def far_socket(grid, node, delay):
+    """Returns the name of a socket that leads to a node's, with so many seconds of delay each way."""
+
+    def start(work, *arguments):
+        threading.Thread(target=work, args=arguments, daemon=True).start()
+
+    def take(origin, pieces):
+        with origin, suppress(OSError):
+            while piece := origin.recv(1 << 20):
+                pieces.put((time.monotonic() + delay, piece))
+        pieces.put(None)
+
+    def give(pieces, goal):
+        with suppress(OSError):
+            for due, piece in iter(pieces.get, None):
+                time.sleep(max(0, due - time.monotonic()))
+                goal.sendall(piece)
+
+    def serve():
+        with suppress(OSError):
+            while True:
+                ends = server.accept()[0], socket.socket(socket.AF_UNIX)
+                ends[1].connect(f"{folder}/{node}/api.sock")
+                for origin, goal in ends, ends[::-1]:
+                    start(take, origin, pieces := queue.Queue())
+                    start(give, pieces, goal)
+
+    # A socket's path must be short.
+    folder = f"/proc/{grid.nodes[node].pid}/cwd"
+    server = grid.stack.enter_context(socket.create_server(f"{folder}/far.sock", family=socket.AF_UNIX))
+    start(serve)
+    return "far.sock"
+
+
+def test_an_earlier_command_does_not_follow_a_far_gateways_later_one(grid):
+    plant = Plant(grid)
+    gateway, near = patient_gateway(grid, 2406)
+    _, far = patient_gateway(grid, 2407, far_socket(grid, "source-1", 0.3))
+    for value in 1, 3:
+        gateway.send_signal(signal.SIGSTOP)
+        near.send(value)
+        time.sleep(0.25)
+        assert far.set(value + 1) == CONFIRMED
+        gateway.send_signal(signal.SIGCONT)
+        assert (near.answer(), plant.operated[-1]) == (CONFIRMED | NEGATIVE, value + 1)
+
+
 def test_a_stations_receiver_may_be_written_in_any_case(grid):
     plant = Plant(grid)
     grid.edit("receiver-1", "Receiver-1", "stations.csv")
@@ -327,7 +390,7 @@ def test_the_history_names_a_revoked_source_for_what_it_committed(grid):
     new = grid.ok("keygen", "rotate", "source-1").strip()
     lines = [line for line in text.replace(old, new).splitlines() if not line.startswith("revoked")]
     (grid / "topology.toml").write_text("\n".join([f'revoked = ["{old}"]', *lines]))
-    grid.ok("topology", "apply", "--yes", "--via", "standby-1")
+    grid.ok("topology", "apply", "--yes", "--deliver-revoked", "--via", "standby-1")
     grid.start("monitor")
     eventually("the record", lambda: grid.run("trace", "monitor", "north/1").returncode == 0)
     assert json.loads(grid.ok("trace", "monitor", "north/1", "--json"))["source"] == "source-1"
