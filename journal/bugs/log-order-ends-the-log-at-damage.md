@@ -12,6 +12,11 @@
 
 **Wrong guesses.** Stand-in entries for the damaged ones would have made this log differ from that of a keeper which returns later. In the first build, peers gave the salvaged batches up within a beat, before the survivor had said that it held them. A tester (a model) then found that heads told of the damage only once something was due (`a_subscriber_passes_the_damage_in_a_salvaged_log_…`).
 
-**What is left.** A stream whose `keep_s` is no longer than `retention_s` has no archive, so it still ends at the damage. So does a survivor that cannot write, which is an expected failure: it would have to serve a base that it has not stored, which we have not tried. Damage in the very last synced group leaves the same bytes as a torn write.
+**Two more cases,** whose tests failed without their fixes:
 
-**Cost.** None without damage. The damaged flights' requests are forgotten, as any that an order loses, so `--resume` refuses their job.
+- A survivor that cannot write goes on after the salvaged flights in memory, and peers copy from it. It does so as soon as it hears a majority in which none has more. Waiting for the order failed the test, as an era can open before such a keeper hears of it.
+- A stream whose `keep_s` is no longer than `retention_s` has an archive while that holds batches which are not yet due.
+
+**What is left.** Damage in the very last synced group leaves the same bytes as a torn write.
+
+**Cost.** None without damage. The damaged flights' requests are forgotten, as any that an order loses, so `--resume` refuses their job. It must, as it promises to send nothing unless the job starts with exactly what was committed, and nobody can say that of lost bytes. Where only a payload is hit, the flight's signed header could supply the hashes, which we have not tried. `a_job_can_be_resumed_after_an_order_…` is the expected failure.

@@ -13,3 +13,9 @@
 **Wrong guess.** At first every empty log waited, which stopped new deployments that start their relays last, as 0.5.0 allowed. So unused copies of all of a log's folders still pass for a new deployment. A backup from before format 6 does not wait either.
 
 **Cost.** A source that restarts before its new log has begun waits for one of several relays, or for `takeover`.
+
+## Checked by a second reader (a model)
+
+Folders that are installed again hold the same bytes as new ones, and a site without relays gets the same messages in both cases. So both begin at number 1, or both wait. The same holds after one restart of the source, where both now wait.
+
+Having every empty log wait is the only rule that closes it. But 0.5.0's manual says that a new deployment starts once every keeper has been up, and scripts publish to one with no relay running. The topology's age would only move the line, by a wall clock. We built neither. Beginning an unwitnessed log at a random number is untried, and would break those scripts' numbers. `a_site_that_is_installed_again_…` in `hosts/test_keeping.py` is the expected failure.

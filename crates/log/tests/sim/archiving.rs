@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rankcast_topology::Keeping;
+use rankcast_topology::{Keeping, Sample};
 use rankcast_wire::{
     Seq,
     api::{Publish, Request},
@@ -755,20 +755,51 @@ fn damaged_checkpoints_among_due_batches_cost_none() {
     check_keep_all(world, load);
 }
 
+/// Damages a byte of the checkpoints that lie so far from the end of the only log that is left, and gives an order.
+fn check_order_after_damage_to_checkpoints(backs: &[usize], byte: usize, failure: &str) {
+    let (world, load) = &mut with_an_archive();
+    world.run(ms(100));
+    let next = world.extent(SOURCE).unwrap().next;
+    [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.wipe(host));
+    world.cut_power(KEEPER);
+    backs.iter().for_each(|back| damage_checkpoint(world, KEEPER, byte, |count| count - back));
+    KEEPERS.into_iter().for_each(|host| world.start(host));
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    load.run(5000, world);
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, next, "{failure}");
+    check_keep_all(world, load);
+}
+
 #[test]
 fn an_order_loses_no_batch_to_a_damaged_checkpoint_at_the_one_survivor() {
     for (back, byte) in [(2, 60), (3, 3), (5, 0)] {
-        let (world, load) = &mut with_an_archive();
-        world.run(ms(100));
-        let next = world.extent(SOURCE).unwrap().next;
-        [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.wipe(host));
-        world.cut_power(KEEPER);
-        damage_checkpoint(world, KEEPER, byte, |count| count - back);
-        KEEPERS.into_iter().for_each(|host| world.start(host));
-        world.run(ms(500));
-        world.order(|stream| stream.era += 1);
-        load.run(5000, world);
-        assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, next);
-        check_keep_all(world, load);
+        check_order_after_damage_to_checkpoints(&[back], byte, "sound batches are given up");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound batches are given up")]
+fn an_order_loses_no_batch_to_two_damaged_checkpoints_in_a_row_at_the_one_survivor() {
+    check_order_after_damage_to_checkpoints(&[2, 3], 60, "known bug: sound batches are given up");
+}
+
+/// An expected failure: see journal/bugs/log-revoked-key-needs-a-writer.md.
+#[test]
+#[should_panic(expected = "known bug: they wait for a source")]
+fn batches_under_a_key_that_was_revoked_while_a_source_ran_are_served_without_one() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    load.run(1000, world);
+    assert!(Survivor::of(world, KEEPER).serves(1));
+    let source = world.hosts[SOURCE].node;
+    world.kill(SOURCE);
+    world.amend(|topology| {
+        let key = &mut topology.nodes.get_mut(&source).unwrap().key;
+        topology.additions.past.revoked.insert(std::mem::replace(key, Sample::key("new").public()));
+    });
+    (world.hosts[SOURCE].name, world.hosts[SOURCE].mesh) = ("new".into(), world.mesh.clone());
+    world.start(SOURCE);
+    load.run(5000, world);
+    load.finish(world);
+    assert!(Survivor::of(world, KEEPER).serves(1), "known bug: they wait for a source");
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rankcast_wire::{
     Seq,
-    api::{Publish, Request},
+    api::{Answer, Publish, Request},
     disk::{self, Op, Outcome},
 };
 
@@ -26,7 +26,16 @@ fn on_disk(world: &mut World, op: Op) -> Outcome {
 /// Commits batches, some to an earlier segment, and zeroes the bytes that `damage` picks from the survivor's last.
 /// An order must then lose just the batches whose frames have changed.
 fn check_order_after(damage: impl FnOnce(&[u8]) -> Range<usize>, restarts: usize, hinder: fn(&mut World)) {
-    let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
+    check_order_in(&mut keeping(1, 600, None), damage, restarts, hinder);
+}
+
+fn check_order_in(
+    world: &mut World,
+    damage: impl FnOnce(&[u8]) -> Range<usize>,
+    restarts: usize,
+    hinder: fn(&mut World),
+) {
+    let [a, b, c] = keepers();
     for request in 1..=BATCHES {
         if request == 11 {
             world.kill(a);
@@ -110,4 +119,14 @@ fn an_order_loses_only_the_damaged_batch_of_a_survivor_that_cannot_write() {
 fn an_order_loses_only_the_damaged_batch_though_nothing_is_kept_past_the_retention_time() {
     let retain_for_keep_s = |world: &mut World| world.amend(|topology| topology.retention = ms(600_000));
     check_order_after(|segment| frame_of(segment, 20), 1, retain_for_keep_s);
+}
+
+#[test]
+#[should_panic(expected = "known bug: nothing shows what the job has sent")]
+fn a_job_can_be_resumed_after_an_order_has_lost_one_of_its_batches_to_damage() {
+    let world = &mut keeping(1, 600, None);
+    check_order_in(world, |segment| frame_of(segment, 20), 1, |_| {});
+    let answer = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "p".into() });
+    let Answer::LastRequest(known) = answer else { panic!("{answer:?}") };
+    assert!(known.digest.is_some(), "known bug: nothing shows what the job has sent");
 }

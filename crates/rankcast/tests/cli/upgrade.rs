@@ -466,3 +466,14 @@ fn from_0_5_the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahe
     old.wait();
     assert_eq!(crate::consumers::acted(&grid), "a b", "known bug: it runs an expired command");
 }
+
+/// `log restart` refuses an order through a source by this list, if a keeper on it would be left out.
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: an order cannot tell which keepers run")]
+fn from_0_5_a_source_tells_an_order_which_keepers_may_be_running() {
+    let (mut grid, today) = released_mesh();
+    grid.binary = today;
+    let keepers = status(&grid, "source-1").linked_keepers;
+    assert!(keepers.is_some(), "known bug: an order cannot tell which keepers run");
+}

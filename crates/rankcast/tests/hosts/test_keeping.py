@@ -2,9 +2,10 @@
 
 import json
 import shutil
+import time
 import tomllib
 
-from grid import LOG, Grid, eventually, sh
+from grid import LOG, Grid, eventually, known_bug, sh
 
 
 def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
@@ -77,3 +78,40 @@ def test_no_order_through_a_source_gives_up_what_a_running_keeper_holds(grid: Gr
     assert order.returncode and "keeper-3 may be running" in order.stderr, order.stdout
     grid.kill("keeper-3")
     assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--via", "source-1")
+
+
+def test_no_order_through_a_source_gives_up_a_keeper_whose_links_have_flapped(grid: Grid) -> None:
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    grid.kill(*LOG, "standby-1")
+    cut_off_from_the_log(grid, "keeper-3")
+    grid.start()
+    # Each failure doubles the time for which relays report the link as down.
+    for _ in range(7):
+        grid.kill("keeper-3")
+        time.sleep(1.5)
+        grid.start()
+        time.sleep(1)
+    order = grid.run("log", "restart", "north", "--yes", "--wait", "0s", "--via", "source-1")
+    with known_bug("a source takes a keeper for dead while its links are held down"):
+        assert "keeper-3 may be running" in order.stderr, order.stdout + order.stderr
+
+
+def test_a_site_that_is_installed_again_out_of_the_relays_reach_uses_no_number_twice(grid: Grid) -> None:
+    site = [*LOG, "standby-1"]
+    grid.init()
+    for name in site:
+        shutil.copytree(grid / name, grid / "installed" / name)
+    grid.start()
+    grid.publish("first")
+    grid.kill(*grid.nodes)
+    for name in site:
+        shutil.rmtree(grid / name)
+        shutil.move(grid / "installed" / name, grid / name)
+    grid.start(*site)
+    (grid / "batch").write_text("second")
+    sent = grid.run("publish", "source-1", "--timeout", "10s", str(grid / "batch"))
+    with known_bug("a site that is installed again passes for a new deployment"):
+        assert sent.returncode, f"it acknowledged number {sent.stdout}"
+    assert "relay" in sent.stderr, sent.stderr

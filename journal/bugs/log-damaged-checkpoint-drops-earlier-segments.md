@@ -1,0 +1,15 @@
+# One damaged checkpoint cost a keeper all its earlier segments
+
+**Found by** a tester (a model) of the log, as a lead. A fixer (a model) reproduced it in the simulation.
+
+**How it showed.** One bit was flipped at the start of a segment at each keeper, or at an order's only survivor. Batches whose own bytes were sound were lost.
+
+**Cause.** A start finds entries through the chain of checkpoints, and stopped at a broken link. Among due batches it dropped all that came before. Among later ones it dropped the whole log.
+
+**Fix.** A checkpoint lists the entries of the segment before it. So the keeper reads that segment in its place, and follows the entries back from the last synced state (`store/rebuild.rs`).
+
+**Tests.** `damaged_checkpoints_among_due_batches_cost_none` and `an_order_loses_no_batch_to_a_damaged_checkpoint_at_the_one_survivor`. Both failed without the fix.
+
+**What is left.** The chain still ends there if the segment before is damaged too, or a whole segment is missing. Peers then supply the rest, if any has it. `an_order_loses_no_batch_to_two_damaged_checkpoints_in_a_row_…` is an expected failure.
+
+**Cost.** One read of up to 32 MiB for each damaged checkpoint. One among due batches raises no alarm.
