@@ -166,7 +166,8 @@ fn a_segment_that_ends_in_the_rest_of_an_earlier_one_loses_nothing_and_is_not_ta
     }
     load.finish(world);
     check_converged(world, SOURCE);
-    assert!(keepers.iter().all(|&host| !world.alarmed(host, "disk_damaged")));
+    assert_eq!(world.alarms, []);
+    eprintln!("DBG {:?}", world.alarms); // DBG
 }
 
 #[test]

@@ -229,3 +229,42 @@ impl Drop for Hold {
         saver::change(&self.shared, |table| table.close(&self.name, self.call));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, net::UdpSocket, time::Duration};
+
+    use rankcast_topology::Sample;
+    use rankcast_wire::REMIND;
+
+    use super::*;
+    use crate::{Config, Folder, Hooks, clock, folder::CONSUMERS};
+
+    #[tokio::test]
+    async fn a_reply_that_could_not_be_saved_raises_no_second_alarm_once_the_disk_is_mended() {
+        let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut sockets = Vec::from_iter(sample.draft.nodes.iter().map(|_| bind()));
+        for (node, socket) in sample.draft.nodes.iter_mut().zip(&sockets) {
+            node.address = Some(socket.local_addr().unwrap());
+        }
+        let (scratch, mesh, stream) = (tempfile::tempdir().unwrap(), sample.mesh(), StreamId(0));
+        let folder = Folder::create(&scratch, &Config::new("x"), &Sample::key("x"), &mesh).unwrap();
+        sockets.pop();
+        let node = crate::start(folder, Hooks::default()).unwrap();
+        let consumers = node.handle().consumers();
+        let obstacle = scratch.path().join(format!("{CONSUMERS}.replies-0"));
+        fs::create_dir(&obstacle).unwrap();
+        let alarmed = async {
+            while !consumers.0.events.alarms().contains_key("consumers_unsaved") {
+                consumers
+                    .keep_reply(stream, Reply { seq: 1, consumer: "c".into(), payload: "done".into() })
+                    .await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), alarmed).await.unwrap();
+        fs::remove_dir(obstacle).unwrap();
+        let due = consumers.0.alarms.lock().unwrap().due(&consumers.0, clock::now() + REMIND);
+        assert!(!format!("{due:?}").contains("consumers_unsaved"));
+    }
+}

@@ -32,23 +32,30 @@ const WAITING_BYTES: usize = 2 * FLOW.0 as usize;
 pub(crate) struct Referrer {
     /// What is left of each link's [`FLOW`].
     room: BTreeMap<LinkId, Budget>,
-    /// The ways that this node's own trails take, with the topology that they were found in.
-    ways: Option<(Hash, [Vec<LinkId>; 3])>,
+    /// The ways that this node's own trails take, with the topology and the writer that they were found for.
+    ways: Option<(Hash, Option<NodeId>, [Vec<LinkId>; 3])>,
+    /// The source that writes, as far as this node has heard. Only it keeps old plans.
+    pub writer: Option<NodeId>,
     secret: [u8; 32],
 }
 
 impl Referrer {
     pub fn new(identity: &Identity) -> Self {
-        Self { room: BTreeMap::new(), ways: None, secret: identity.seed("referrals") }
+        Self { room: BTreeMap::new(), ways: None, writer: None, secret: identity.seed("referrals") }
     }
 
     /// Sends a trail by a way that no relay can foresee, since the liar may be on the nearest, and drop it.
     pub fn refer(&mut self, seq: Seq, trail: Bytes, routes: &Routes, out: &mut Outbox) {
-        self.ways.take_if(|(topology, _)| *topology != routes.mesh.hash());
-        let (_, ways) = self.ways.get_or_insert_with(|| {
-            let shortest = way_to_a_source(routes, &[]);
-            let ways = [Vec::new(), way_to_a_source(routes, &shortest), shortest];
-            (routes.mesh.hash(), ways.map(|way| way.into_iter().rev().map(|(link, _)| link).collect()))
+        self.ways.take_if(|(topology, writer, _)| (*topology, *writer) != (routes.mesh.hash(), self.writer));
+        let (.., ways) = self.ways.get_or_insert_with(|| {
+            let sources = routes.mesh.streams.get(&routes.stream).map_or(&[][..], |stream| &stream.sources);
+            let shortest = way_to(self.writer.as_slice(), routes, &[]);
+            let ways = [Vec::new(), way_to(sources, routes, &shortest), shortest];
+            (
+                routes.mesh.hash(),
+                self.writer,
+                ways.map(|way| way.into_iter().rev().map(|(link, _)| link).collect()),
+            )
         });
         let lot = blake3::keyed_hash(&self.secret, &seq.to_le_bytes()).as_bytes()[0];
         let way = ways[usize::from(lot) % ways.len()].clone();
@@ -87,12 +94,10 @@ impl Referrer {
     }
 }
 
-/// The shortest way through relays to a source, among those that share the fewest relays with `other`.
-fn way_to_a_source(routes: &Routes, other: &[(LinkId, NodeId)]) -> Vec<(LinkId, NodeId)> {
+/// The shortest way through relays to one of `sources`, among those that share the fewest relays with `other`.
+fn way_to(sources: &[NodeId], routes: &Routes, other: &[(LinkId, NodeId)]) -> Vec<(LinkId, NodeId)> {
     let (mesh, node) = (&routes.mesh, routes.node);
-    let sources =
-        mesh.streams.get(&routes.stream).into_iter().flat_map(|stream| stream.sources.iter().copied());
-    let ways = mesh.search(sources, Some(node), |_, (shared, hops): (usize, usize), far| {
+    let ways = mesh.search(sources.iter().copied(), Some(node), |_, (shared, hops): (usize, usize), far| {
         let is_open = far.node == node || far.role == Role::Relay && mesh.carries(far.node, routes.stream);
         is_open.then(|| (shared + usize::from(other.iter().any(|&(_, relay)| relay == far.node)), hops + 1))
     });

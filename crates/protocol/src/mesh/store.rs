@@ -115,6 +115,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_damaged_file_that_is_deleted_raises_no_more_alarms_though_it_can_still_be_read() {
+        let (mut loader, mut out) = (Loader::default(), Outbox::new(Lane::Mesh));
+        loader.report_damage("missed".into(), "junk".into(), &mut out);
+        out.actions.clear();
+        let alarms = [true, false, false].map(|exists| {
+            out.now = out.now + REMIND;
+            loader.check_again(&mut out);
+            while let Some(Action::Disk(request)) = out.actions.pop_if(|it| matches!(it, Action::Disk(_))) {
+                let outcome = match request.op {
+                    Op::List { prefix } => Outcome::Listed(Vec::from_iter(exists.then_some((prefix, 4)))),
+                    _ => Outcome::Read("junk".into()),
+                };
+                loader.disk(Done { token: request.token, result: Ok(outcome) }, &mut out);
+            }
+            take(&mut out.actions).len()
+        });
+        assert_eq!(alarms, [1, 0, 0]);
+    }
+
+    #[test]
     fn a_file_that_is_replaced_while_it_loads_is_read_whole() {
         let (mut loader, mut disk, mut out) =
             (Loader::default(), MemoryDisk::default(), Outbox::new(Lane::Mesh));

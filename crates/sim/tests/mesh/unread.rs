@@ -28,8 +28,10 @@ fn hoarding(sample: &Sample, release: Arc<AtomicBool>) -> Rig {
 }
 
 /// Who is named if the liar's frames reach `victim` 30 s late, after so many failures that each bring a new plan.
+/// The nearest source is a standby.
 fn named_for_late_lies(victim: Role, failures: usize) -> Vec<String> {
-    let sample = Sample::new().stream("s", &["liar", "a", "b"]).attach("m", Role::Monitor, &["liar"]);
+    let relays = Sample::new().stream("s", &["top", "a", "b"]).link("top", "liar");
+    let sample = relays.attach("m", Role::Monitor, &["liar"]).standby("standby", &["liar", "a"]);
     let sample = match victim {
         Role::Relay => sample.link("liar", "edge").receiver("x", &["edge"]),
         _ => sample.receiver("x", &["liar"]),
