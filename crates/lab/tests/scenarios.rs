@@ -1,7 +1,9 @@
 //! Every file in `scenarios/` as a test of its own name. See "Known bugs" in `docs/testing.md` for their marks.
 
 use std::{
+    collections::BTreeSet,
     fs,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -13,6 +15,9 @@ use rankcast_lab::{
 };
 use rankcast_topology::{Sample, StreamId};
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
+
+/// How many of its seeds an expected failure runs, even if one has failed.
+const ALWAYS_RUN: usize = 8;
 
 type Judge = fn(&File) -> Result<(), Failed>;
 
@@ -54,10 +59,14 @@ impl File {
         check(&simulate(&self.recipe().scenario(seed).unwrap()).unwrap())
     }
 
+    fn seeds(&self) -> Range<u64> {
+        let first = self.recipe().seed();
+        first..first + self.number("# Seeds: ").unwrap_or(1)
+    }
+
     /// The first of its seeds to break a rule.
     fn first_failure(&self) -> Option<Summary> {
-        let (first, count) = (self.recipe().seed(), self.number("# Seeds: ").unwrap_or(1) as usize);
-        let runs = (0..count).into_par_iter().map(|nth| self.run(first + nth as u64));
+        let runs = Vec::from_iter(self.seeds()).into_par_iter().map(|seed| self.run(seed));
         runs.by_exponential_blocks().find_first(|summary| !summary.ok)
     }
 }
@@ -71,11 +80,19 @@ fn holds_on_every_seed(file: &File) -> Result<(), Failed> {
     file.first_failure().map_or(Ok(()), |summary| Err(summary.into()))
 }
 
-/// Each breach must hold the words of one of the file's `# Known bug:` lines.
+/// Some seed must fail, and that must not hide what the first [`ALWAYS_RUN`] show.
 fn shows_its_known_bug_and_no_other(file: &File) -> Result<(), Failed> {
-    let recorded = file.number("# Fails at: ").map(|seed| file.run(seed)).filter(|summary| !summary.ok);
-    let summary = recorded.or_else(|| file.first_failure());
-    let summary = summary.ok_or("it holds. If its bug is fixed, move it to scenarios/")?;
+    let seeds = BTreeSet::from_iter(file.seeds().take(ALWAYS_RUN).chain(file.number("# Fails at: ")));
+    let runs = seeds.into_par_iter().map(|seed| file.run(seed));
+    let mut failures: Vec<Summary> = runs.filter(|summary| !summary.ok).collect();
+    if failures.is_empty() {
+        failures.push(file.first_failure().ok_or("it holds. If its bug is fixed, move it to scenarios/")?);
+    }
+    failures.into_par_iter().try_for_each(|summary| is_known(file, &summary))
+}
+
+/// Each breach must hold the words of one of the file's `# Known bug:` lines.
+fn is_known(file: &File, summary: &Summary) -> Result<(), Failed> {
     let breaches = Vec::from_iter(summary.broken.values().flat_map(|breaches| &breaches.examples));
     println!("{}: seed {}: {}", file.path.file_name().unwrap().display(), summary.seed, breaches[0]);
     if breaches.iter().all(|breach| file.marked("# Known bug: ").any(|words| breach.contains(words))) {
