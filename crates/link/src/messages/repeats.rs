@@ -34,6 +34,9 @@ const SMALL_COPIES: usize = 48;
 const SMALL_BYTES: usize = 300;
 /// Those stop while this many copies wait, as there are then enough packets between a packet and its last copy.
 const CROWD: usize = 4 * SMALL_COPIES;
+/// A full packet gets up to this many where the window has room, and leaves room for so many others to get as many.
+const SPARE_COPIES: usize = 16;
+const SHARERS: usize = 4;
 /// A link that loses that much copies over this part of a round trip instead, so that other packets come between.
 const LOSSY_SPACING: u32 = 4;
 /// QUIC's probes back off, so a run of losses stops a quiet link for seconds, however short it is. After heavy loss, an
@@ -129,6 +132,8 @@ impl Repeats {
             let room = SMALL_COPIES.min(CROWD.saturating_sub(self.waiting.len())) as u32;
             let copies =
                 if copies_all && has_message && len <= SMALL_BYTES { copies.max(room) } else { copies };
+            let copies =
+                if copies_all && has_message { copies.max(self.spare_copies(quic, len)) } else { copies };
             let spacing = if copies_all { LOSSY_SPACING } else { SPACING };
             for copy in 1..=copies {
                 let due = now + round_trip / spacing * copy / copies;
@@ -143,6 +148,14 @@ impl Repeats {
     /// wait as long at every loss.
     fn drop_overdue(&mut self, now: Time) {
         while self.waiting.pop_front_if(|(due, ..)| *due + self.patience < now).is_some() {}
+    }
+
+    /// How many copies of so many bytes fit in a small part of the window. They thin out as more of them wait.
+    fn spare_copies(&self, quic: &Connection, len: usize) -> u32 {
+        let waiting: usize = self.waiting.iter().map(|(_, batch, _)| batch.len()).sum();
+        let spare =
+            (quic.congestion_state().window() as usize / LOSSY_SPACING as usize).saturating_sub(waiting);
+        (spare / SHARERS / len).min(SPARE_COPIES) as u32
     }
 
     fn longest(&self, quic: &Connection) -> Duration {
@@ -193,6 +206,8 @@ impl Repeats {
         }
         self.pings = MOST_PINGS.min(self.pings + 1);
         gate.pings.store(self.pings.into(), Relaxed);
+        // A window that has shrunk below what is in flight may have no room for this one yet.
+        self.plan_ping(now, quic);
         true
     }
 

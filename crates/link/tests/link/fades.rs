@@ -153,3 +153,18 @@ fn a_link_that_loses_what_it_declares_keeps_its_feed_until_it_fades() {
     fade(&mut pair);
     assert!(feed(&mut pair, 40) > 0);
 }
+
+/// Pulses go in dozens of copies, so they survive loss that takes each of QUIC's few probes.
+#[test]
+fn messages_flow_again_within_two_seconds_however_long_only_pulses_got_through() {
+    for seconds in [5, 10, 20, 40, 70] {
+        let mut pair = Pair::settled(|_| {});
+        pair.loses_messages = true;
+        (0..2).for_each(|from| assert!(pair.send(from, LANE, Topic::Repair, vec![0; 200_000])));
+        pair.run(Duration::from_secs(seconds));
+        pair.loses_messages = false;
+        pair.run(ms(2_000));
+        pair.assert_never_down();
+        assert_eq!(pair.ends.each_ref().map(|end| end.messages.len()), [1, 1], "after {seconds} s");
+    }
+}

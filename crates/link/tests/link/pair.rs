@@ -148,6 +148,8 @@ pub struct Pair {
     pub loss: [f64; 2],
     /// The mean length of a run of losses, if they come in runs.
     pub burst: Option<f64>,
+    /// Whether messages and their acknowledgements are all lost, while pulses pass.
+    pub loses_messages: bool,
     pub damage: f64,
     /// An undeclared bottleneck: the time that each datagram takes, and the queue before it.
     pub bottleneck: Duration,
@@ -187,6 +189,7 @@ impl Pair {
             loss: [0.0; 2],
             burst: None,
             losing: [false; 2],
+            loses_messages: false,
             damage: 0.0,
             bottleneck: Duration::ZERO,
             queue: ms(10),
@@ -269,6 +272,10 @@ impl Pair {
     fn carry(&mut self, from: usize) {
         while let Some(mut datagram) = self.ends[from].sent.get(self.carried[from]).cloned() {
             self.carried[from] += 1;
+            if self.loses_messages && runs(&datagram, datagram.len()).any(|(kind, _)| kind == Kind::Messages)
+            {
+                continue;
+            }
             if self.random.random_bool(self.damage) {
                 *datagram.last_mut().unwrap() ^= 1;
             }

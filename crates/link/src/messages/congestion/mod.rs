@@ -127,7 +127,9 @@ impl Yielding {
 
     /// Starts afresh once the feed is paused. What was lost beside it says nothing of the room without it.
     fn follow_pause(&mut self, now: Instant) {
-        if self.gate.drowned.swap(false, Relaxed) {
+        // Long bursts of loss pause it too. They leave the path as wide as it was, and copies need the window.
+        if self.gate.drowned.swap(false, Relaxed) && (self.phase.has_found_path_full() || !self.is_unqueued())
+        {
             (self.phase, self.widening) = (Phase::Restart, self.widening.afresh(self.path.least()));
             self.loss.dismiss(now);
             self.resize(FIRST);
@@ -190,10 +192,13 @@ impl Yielding {
 
     /// Whether there is room for copies. Where packets queue, the path is full, and they would only add to its loss.
     fn is_idle(&self) -> bool {
-        // A copy that stands in for its packet comes late, so only a round's least sample shows a queue.
-        let empty = self.path.empty();
-        let is_unqueued = self.path.last_round.round_trip.is_some_and(|least| least < empty + QUEUE);
-        2.0 * self.path.flight() < self.window && (self.path.busy < QUEUE || is_unqueued && empty >= LONG)
+        2.0 * self.path.flight() < self.window
+            && (self.path.busy < QUEUE || self.is_unqueued() && self.path.empty() >= LONG)
+    }
+
+    /// A copy that stands in for its packet comes late, so only a round's least sample shows a queue.
+    fn is_unqueued(&self) -> bool {
+        self.path.last_round.round_trip.is_some_and(|least| least < self.path.empty() + QUEUE)
     }
 
     /// The queue that messages may cause, given the one that stands.
@@ -267,12 +272,16 @@ impl Controller for Yielding {
         self.path.round.round_trip = Some(round_trip);
         self.path.round.filled |= !app_limited;
         if self.path.round.began.is_none_or(|began| sent >= began) {
-            self.end_round(now, round_trip, now - sent);
+            self.path.round.last = Some(now - sent);
         }
         self.count(now, sent, bytes, 0);
     }
 
-    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        // After lost acknowledgements, only the newest packet of the next one shows the round trip.
+        if let Some((last, least)) = self.path.round.last.zip(self.path.round.round_trip) {
+            self.end_round(now, least, last);
+        }
         self.path.round.fate.flight = self.path.round.fate.flight.max(in_flight as f64 / self.packet);
         self.gate.pings.store(0, Relaxed);
         self.gate.idle.store(self.is_idle(), Relaxed);
@@ -293,6 +302,9 @@ impl Controller for Yielding {
     }
 
     fn window(&self) -> u64 {
+        if self.gate.probes.load(Relaxed) {
+            return u64::MAX;
+        }
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
         let packets = packets + self.gate.pings.load(Relaxed) as f64;
         let bursts = self.gate.burst.load(Relaxed) > 0 && !self.phase.has_found_path_full();

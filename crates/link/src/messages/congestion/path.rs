@@ -34,6 +34,8 @@ pub(super) struct Round {
     pub began: Option<Instant>,
     /// The least sample, as one slow wake-up is no queue.
     pub round_trip: Option<Duration>,
+    /// The sample that ends it, once its acknowledgement has been read through.
+    pub last: Option<Duration>,
     pub filled: bool,
     pub fate: Tally,
 }
