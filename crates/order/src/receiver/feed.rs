@@ -36,6 +36,10 @@ pub(super) struct Merge {
     on_trial_until: Time,
     /// After a relapse, it does not merge again before this time.
     stays_until: Time,
+    /// The least that its first missing batch has trailed the newest since then.
+    least_lag: u64,
+    /// Whether repair has brought a batch since it last fell behind.
+    has_repaired: bool,
     /// Since when it has lacked too much.
     short_since: Option<Time>,
     /// Since when it has been behind and asked in vain.
@@ -60,14 +64,15 @@ impl Merge {
 
     /// Repair brought a batch.
     pub fn repaired(&mut self) {
-        (self.fruitless_since, self.standing_in) = (None, None);
+        (self.fruitless_since, self.standing_in, self.has_repaired) = (None, None, true);
     }
 
     /// Takes whether repair is `expected` to bring something. If it does not, the feed comes back, so that only the gap
     /// can be lost. A feed that brings nothing either gives way again.
     pub fn watch_repair(&mut self, expected: bool, routes: &Routes, now: Time) {
         if !self.behind {
-            return self.repaired();
+            (self.fruitless_since, self.standing_in) = (None, None);
+            return;
         }
         let round_trip = 2 * routes.distance();
         if let Some(fed) = self.standing_in {
@@ -83,12 +88,15 @@ impl Merge {
     /// log is known to hold, which are not yet asked for. One that `must_leave` the feed does so whatever it lacks.
     pub fn update(
         &mut self,
-        mut missing: impl Iterator<Item = Range<Seq>>,
+        missing: impl Iterator<Item = Range<Seq>>,
         must_leave: bool,
         newest: Range<Seq>,
         routes: &Routes,
         now: Time,
     ) {
+        let mut missing = missing.peekable();
+        let first = missing.peek().map_or(newest.start, |run| run.start);
+        let lag = newest.start.saturating_sub(first);
         // So much is on its way even to a receiver that keeps up by repair.
         let in_flight = routes.in_flight(now.since(self.arrived));
         let unseen = routes.batches_in(UNSEEN);
@@ -114,7 +122,13 @@ impl Merge {
         };
         let lacks = lacks.unwrap_or(u64::MAX);
         if !self.behind {
-            self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
+            // A feed that fills its link leaves repair so little that the seam of a merge holds delivery up ever longer.
+            self.least_lag = self.least_lag.min(lag);
+            let slips = first < seam.end
+                && self.has_repaired
+                && lacks > unseen
+                && lag > self.least_lag + routes.batches_in(ASK_LIFE.max(routes.two_round_trips()));
+            self.short_since = self.short_since.or(Some(now)).filter(|_| slips || lacks > in_flight + unseen);
             if must_leave || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
                 let stays_until = if now < self.on_trial_until && !must_leave { now + STAY } else { now };
                 *self = Self { behind: true, arrived: self.arrived, stays_until, ..Self::default() };
@@ -124,6 +138,7 @@ impl Merge {
             && !must_leave
             && now >= self.stays_until
         {
+            self.least_lag = lag;
             (self.behind, self.merged_at, self.on_trial_until) = (false, Some(newest), now + RELAPSE);
         }
     }

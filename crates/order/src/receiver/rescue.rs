@@ -93,7 +93,9 @@ impl Rescue {
             (State::Rescuing { .. }, _) if !needed => State::Rejoining { until: now + ASK_LIFE },
             (State::Rescuing { least, queue }, Some(risk)) => {
                 let grown = LEAST_QUEUE + risk.saturating_sub(least) / GROWTH_PARTS;
-                State::Rescuing { least: least.min(risk), queue: queue.max(grown) }
+                // A link that has a queue is not idle, and a longer one would only make current batches late.
+                let most = if queues { queue } else { queue + LOOK / GROWTH_PARTS };
+                State::Rescuing { least: least.min(risk), queue: grown.clamp(queue, most) }
             }
             (State::Rejoining { until }, _) if now >= until => State::Calm,
             (state, _) => state,
