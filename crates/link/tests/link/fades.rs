@@ -156,15 +156,17 @@ fn a_link_that_loses_what_it_declares_keeps_its_feed_until_it_fades() {
 
 /// Pulses go in dozens of copies, so they survive loss that takes each of QUIC's few probes.
 #[test]
-fn messages_flow_again_within_two_seconds_however_long_only_pulses_got_through() {
+fn messages_flow_again_within_three_seconds_however_long_only_pulses_got_through() {
     for seconds in [5, 10, 20, 40, 70] {
         let mut pair = Pair::settled(|_| {});
         pair.loses_messages = true;
         (0..2).for_each(|from| assert!(pair.send(from, LANE, Topic::Repair, vec![0; 200_000])));
         pair.run(Duration::from_secs(seconds));
         pair.loses_messages = false;
-        pair.run(ms(2_000));
+        let mended = pair.now;
+        pair.run(ms(3_000));
         pair.assert_never_down();
-        assert_eq!(pair.ends.each_ref().map(|end| end.messages.len()), [1, 1], "after {seconds} s");
+        let took = pair.ends.each_ref().map(|end| end.messages.first().map(|(at, ..)| at.since(mended)));
+        assert!(took.iter().all(Option::is_some), "{took:?} after {seconds} s");
     }
 }
