@@ -18,3 +18,12 @@ A model went through the known ones, and argued from the code. Each was checked 
 | A relay's false reports cost time. | Nobody can check another's load. | They change no delivery, and name nobody. |
 | The packaged unit cannot find the folder `uw-süd`. | systemd escapes the name. `%I` undoes that, but also turns the hyphen of `log-2` into a slash. The folder needs an ASCII name, and `keygen node --name` gives the node its own. | Nothing. |
 | Refuted: a monitor takes one key for another when two topologies have one version. | A proof now comes with its topology unless both ends hold the same hash, and convicts a key. | `WantProof` does carry the hash. |
+
+## Checked again by another reader (a model)
+
+It read the code, and built none of these alternatives.
+
+| what | verdict |
+| --- | --- |
+| A fork has added over 33 to a group. | **The argument fails.** A receiver need not doubt ids that it does not know. It could wait for the version or rival that has them, as it waits for a sealed stream's key. It would have to remember which ids its rivals have given out. |
+| A removed reader reads a sealed stream whose writer is cut off with its keepers. | It holds. A log cannot tell a cut that hides a removal from any other, so it would have to halt at every cut from its operators. `a_removed_reader_cannot_read_what_a_log_seals_…`, in `crates/sim/tests/mesh/sealed.rs`, is its expected failure. |

@@ -12,3 +12,14 @@ It [could send what is no command](gateway-small-faults.md), which is mended. Wh
 
 **Leads that nobody has reproduced.** A restarted RTU's gateway has forgotten which master's command came later, which matters if two masters' gateways command one object within `--valid-for` across the restart.
 Commands for dead stations book two batches of a burst's room, and use one.
+
+## Checked by a second reader (a model)
+
+It read the code, and built none of these alternatives.
+
+| argument | what was tried against it | verdict |
+| --- | --- | --- |
+| A breaker operates with no answer. | A successor could pass on an answer that the RTU sends on the new connection. One that the dead gateway had read is gone, unless the RTU repeats frames. | It holds. The case can become rarer, but not impossible. |
+| A publisher needs the grant. | A guessed ticket has 64 random bits to match. One that is read from the stream is already being spent. Either needs `publish` too. | It holds. |
+| An answer comes after 60 s. | Ending the connection would not void an answer that the RTU queues as an event. Numbering commands by their originator changes them, and some RTUs ignore it. | It holds. |
+| [After both gateways restart, nobody knows of the first command.](gateway-answer-outlives-its-gateway.md) | The log has its prepare and its commit, and no finish. A starting RTU's gateway could read the last minute, and doubt the answers to equal commands. | **It fails.** That reading must not hold up fresh commands on a heavy stream, and a log may keep only 45 s. Holding back the consumer's acknowledgements is simpler, but stalls every command where another consumer replies too. |

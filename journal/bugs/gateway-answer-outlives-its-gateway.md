@@ -10,6 +10,6 @@ Found by a tester (a model) of the connectors' fixes, on real processes.
 
 **Cost.** For 60 s after a restart has left a command in doubt, an equal one operates and gets no answer, as after a lost connection. A ticket has 64 random bits of its own, for 128.
 
-**What stays.** If both gateways restart, or the repeat comes through another master's gateway, nobody knows of the first command. To rule that out, the RTU's gateway would need a disk, which it is promised not to, or to withhold every answer for its first minute.
+**What stays.** If both gateways restart, or the repeat comes through another master's gateway, no gateway knows of the first command. The log does, so [a fix is left to try](connectors-what-stays-open.md).
 
 **Test.** `test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands`, in `hosts/test_connectors.py`. With both restarts it is an expected failure.

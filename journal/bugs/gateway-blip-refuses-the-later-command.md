@@ -10,4 +10,4 @@ Found by a tester (a model) of [an earlier fix](gateway-pause-reverses-commands.
 
 **Cost.** None measured. If both of a command's batches are slow, as from a far gateway or in two blips, another master's that follows within that delay is still refused, and told so. Nothing at the RTU bounds a delay from below, and passing it could reverse the two.
 
-**Test.** `test_a_later_command_follows_another_gateways_that_the_mesh_held_up_beside_it`, in `hosts/test_connectors.py`.
+**Test.** `test_a_later_command_follows_another_gateways_that_the_mesh_held_up_beside_it`, in `hosts/test_connectors.py`. It was seen to fail without the fix.

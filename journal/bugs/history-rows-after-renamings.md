@@ -14,3 +14,5 @@
 **Tests.** The last ones in `crates/sim/tests/mesh/history.rs`, `crates/rankcast/tests/cli/history.rs` and `crates/history/tests/search.rs`, and that of `backfill.rs`.
 
 **Cost.** 2 B for each commit, and up to 4 s for an export up to now.
+
+**Still open.** The row stays if the log's nodes have all restarted. `a_receiver_that_was_removed_while_the_monitor_was_away_…` is its expected failure. From format 6 a flight's header could carry its writer's version. That has not been tried.

@@ -12,11 +12,12 @@ import struct
 import subprocess
 import threading
 import time
+import tomllib
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
-from grid import RANKCAST, eventually, known_bug
+from grid import LOG, RANKCAST, eventually, known_bug, sh
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
@@ -272,6 +273,38 @@ def test_an_earlier_command_does_not_follow_a_far_gateways_later_one(grid):
         assert far.set(value + 1) == CONFIRMED
         gateway.send_signal(signal.SIGCONT)
         assert (near.answer(), plant.operated[-1]) == (CONFIRMED | NEGATIVE, value + 1)
+
+
+def test_a_station_that_is_put_back_is_reached_though_the_writer_hears_of_that_last(grid):
+    plant, master = working_plant(grid)
+
+    def is_refused_as(cause):
+        earlier = len(plant.log("master"))
+        assert master.set(1, station=18) == CONFIRMED | NEGATIVE
+        eventually("the cause", lambda: "not carried out" in plant.log("master")[earlier:])
+        return cause in plant.log("master")[earlier:]
+
+    whole = (grid / "topology.toml").read_text()
+    port = {it["name"]: it["address"].split(":")[1] for it in tomllib.loads(whole)["node"]}
+    remove(grid, "receiver-2")
+    # The gateway asks for the topology's version once a second.
+    time.sleep(3)
+    sh("ip rule add pref 100 lookup local", "ip rule del pref 0")
+    cuts = [
+        f"pref 10 ipproto udp sport {port[outside]} dport {port[inside]} blackhole"
+        for outside in ("relay-1", "relay-2", "standby-1")
+        for inside in LOG
+    ]
+    sh(*(f"ip rule add {cut}" for cut in cuts))
+    (grid / "topology.toml").write_text(whole)
+    grid.ok("topology", "apply", "--yes", "--wait", "0s")
+    time.sleep(3)
+    sh(*(f"ip rule del {cut}" for cut in cuts))
+    shutil.rmtree(grid / "receiver-2/data")
+    shutil.copy(grid / "topology.signed", grid / "receiver-2")
+    grid.start("receiver-2")
+    grid.process([RANKCAST, "gateway", "iec104", "receiver-2", "--connect", "127.0.0.1:2408"])
+    eventually("its own gateway's answer", lambda: is_refused_as("the RTU is not connected"))
 
 
 def test_a_stations_receiver_may_be_written_in_any_case(grid):

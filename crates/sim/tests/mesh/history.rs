@@ -247,6 +247,33 @@ fn a_removed_receiver_has_a_row_for_each_batch_that_it_missed_and_a_renamed_one_
 }
 
 #[test]
+#[should_panic(expected = "known bug: a restarted keeper does not know a batch's version")]
+fn a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
+    let has_row = |restarted: &[&str]| {
+        let mut rig = Rig::new(&two_paths().receiver("y", &["c"]));
+        rig.world.kill(rig.id("y"));
+        rig.world.kill(rig.id("m"));
+        rig.mesh = two_paths().after(&rig.mesh);
+        rig.apply("b", &rig.mesh.clone());
+        rig.wait(3000);
+        rig.offer();
+        for name in restarted {
+            rig.wait(5000);
+            rig.world.kill(rig.id(name));
+            rig.world.start(rig.id(name));
+        }
+        rig.world.start(rig.id("m"));
+        rig.wait(10_000);
+        records(&mut rig)[0].receivers.iter().any(|it| it.receiver == "y")
+    };
+    assert!(!has_row(&["s"]));
+    assert!(
+        !has_row(&["s-k1", "s-k2", "s-k3", "s"]),
+        "known bug: a restarted keeper does not know a batch's version"
+    );
+}
+
+#[test]
 fn a_full_disk_gets_one_empty_file_and_the_history_is_whole_once_it_has_room() {
     let mut rig = Rig::new(&two_paths());
     let before = segments(&mut rig).len();

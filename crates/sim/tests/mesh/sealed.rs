@@ -253,3 +253,21 @@ fn a_receiver_that_only_the_far_side_of_a_fork_has_added_reads_too() {
     assert_eq!(rig.delivered[&rig.id("x")].len(), 20);
     assert!(rig.delivered[&rig.id("y")].len() == 20, "known limit: the near side wraps no key for it");
 }
+
+#[test]
+#[should_panic(expected = "known bug: its log has not heard of the removal")]
+fn a_removed_reader_cannot_read_what_a_log_seals_that_the_removal_has_yet_to_reach() {
+    // `x` keeps only the key that the removed `y` has too.
+    let read_with_the_old_key = |out_of_reach| {
+        let (mut rig, is_deaf) = out_of_date(&line(true, &["x", "y"]), out_of_reach);
+        is_deaf.store(true, Relaxed);
+        rig.change(&line(true, &["x"]), "operator");
+        rig.wait(1000);
+        rig.load(200);
+        rig.wait(5000);
+        rig.delivered.get(&rig.id("x")).map_or(0, |batches| batches.len())
+    };
+    assert_eq!(read_with_the_old_key(&["x", "s"]), 0);
+    let read = read_with_the_old_key(&["x", "s", "s-k1", "s-k2", "s-k3"]);
+    assert_eq!(read, 0, "known bug: its log has not heard of the removal");
+}
