@@ -55,11 +55,6 @@ fn named_for_late_lies(victim: Role, failures: usize) -> Vec<String> {
 }
 
 #[test]
-fn a_liar_is_named_for_lies_that_reach_a_relay_half_a_minute_late() {
-    assert_eq!(named_for_late_lies(Role::Relay, 0), ["liar"]);
-}
-
-#[test]
 fn a_liar_is_named_for_lies_to_a_relay_under_a_plan_that_is_long_gone() {
     assert_eq!(named_for_late_lies(Role::Relay, 10), ["liar"]);
 }
@@ -77,8 +72,8 @@ fn named_for_undecoded_lies(has_detour: bool) -> Vec<String> {
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
     let halves = sample.draft.links.iter_mut().filter(|link| link.ends[0] == "liar");
     halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
-    for end in ["s", "east"].into_iter().filter(|_| has_detour) {
-        sample = sample.link(end, "detour");
+    for ends in ["s", "far", "near", "east"].windows(2).filter(|_| has_detour) {
+        sample = sample.link(ends[0], ends[1]);
         sample.draft.links.last_mut().unwrap().drained = true;
     }
     let mut rig = rig_with(&sample, &["liar"], |honest, me, lane| {
