@@ -374,7 +374,24 @@ Testers (models) read the changes up to cb72d3a3, and those to repair and naming
 | The test of an RTU's answer after a restart | It no longer waits for the first command's doubt. Its last assertion is stricter. | It stands. |
 | `a_command_waits_for_a_tie…` | Stricter: 150 ms again. | |
 
-Nobody has read the restored tests again, nor the nemesis's waits for slow disks.
-`stale_answers_make_room…` now looks once a rush has passed, since [a rush opens the window](bugs/repair-leaves-room-unused.md) on purpose, and a new test states that. It has had no second reader.
-Two were judged looser and are still so: a test in the log's `heavy.rs` no longer asserts `disk_torn` or its absence, and `repair-stays-slow-after-heavy-loss` has 64 seeds for 512.
-Python's `test_a_batch_is_traced_and_audited` failed in 4 of 12 runs on busy cores. It wanted a time from a receiver that nobody read, and that may not yet have been fed. It now subscribes there first. Nobody has read that change.
+## What nobody had read
+
+A model that wrote none of these read them as they stand.
+
+| test | verdict |
+| --- | --- |
+| `check_hold_all`, `disks_that_others_fill…`, `no_batch_is_committed…`, `test_time_on_a_slow_line…` | Restored, as said above. |
+| `…numbered_just_as_the_log_halts…`, `two_subscribers_with_positions_append_to_one_file` | Expected failures that demand the right outcome. Both bugs are known issues. |
+| The nemesis's wait for slow disks | Sound. The time for recovery starts once disks have done the work that a fault delayed, as it does after a pause. The limit is the same. |
+| `stale_answers_make_room…` | As strict, with its companion: each states exact figures, and junk still makes no room. |
+| `test_a_batch_is_traced_and_audited` | The same assertions. It no longer covers a receiver that nobody reads. |
+| `a_segment_that_ends_in_the_rest_of_an_earlier_one…` | It was looser. Its demand for `disk_torn` had stated the bug, so it now demands no alarm at all. |
+| `repair-stays-slow-after-heavy-loss` | Looser, and still so: 64 seeds for 512. |
+| `a_returning_subscriber_delays_no_batch…` and `the_live_feed_comes_back…`, under their new names in `crowds.rs` | Looser on time, and they stand. The old limits held only by losing batches that fit. They now allow no loss, or just what the link cannot carry, and still demand 5 ms at the end. Nothing shows that 300 ms is the least possible. |
+| `going_back_to_three…` | Narrower, and still so. It follows the manual's steps, by which the keepers that leave become spares first. |
+| `is_dismissed` in `cli/retiring.rs` | Looser, and still so. It passes over offers that succeed before the refusal. A source cannot refuse before it has heard, but nothing bounds that time or checks what became of those offers. |
+| The nemesis's second order, and "not sent" after a snapshot | Looser, and still so. Any run may order twice, though the reason is a keeper's new run. Only what a restored source held is excused, which is outside the promise. |
+| `dormant.rs` | Strict again: it checks rank. |
+| The lab's liars | Still no scenario has a false preview. |
+
+`docs/promises.md` promises no less than at a01b03c1. Replies lost the exception for a restart, and complete subscribers the one for a keeper that was away. Its first lines now point to the known issues too, which `limits.md` had held.

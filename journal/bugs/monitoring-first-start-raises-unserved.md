@@ -6,4 +6,4 @@ A tester (a model) of monitoring found it, on real processes. 0.5.0 has it too.
 
 **Fix.** The grace runs from the first start. It costs nothing.
 
-**Test.** `a_receiver_that_first_starts_long_after_the_mesh_is_not_called_unserved`, which also demands the alarm once that receiver dies.
+**Test.** `a_receiver_that_first_starts_long_after_the_mesh_is_not_called_unserved`, which fails without the fix. It also demands the alarm once that receiver dies.

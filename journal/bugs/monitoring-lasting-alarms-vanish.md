@@ -27,4 +27,5 @@ A source whose log is lost says so at each beat. The mesh lane reads a damaged f
 **Tests.** `log_diverged_stays_on_show_for_as_long_as_the_log_is_lost` was an expected failure. `disk_alarms_stay_on_show_until_a_damaged_file_is_gone_and_a_full_disk_has_room` and `an_alarm_is_told_every_five_minutes_until_its_cause_ends` are new.
 
 **Two holes in that,** found by a tester (a model) on real processes. `consumers_unsaved` repeated on a mended disk until the next reply, so each reply that fails now raises it instead.
-`disk` repeated for a damaged file that had been deleted, seemingly as the node still had it open. The file is now looked for before it is read. Neither mend has a test of its own.
+`disk` repeated for a damaged file that had been deleted, seemingly as the node still had it open. The file is now looked for before it is read.
+Their tests are `a_reply_that_could_not_be_saved…` and `a_damaged_file_that_is_deleted…`. Each fails with its mend taken out, as do the two new tests above with the repeats turned off.

@@ -55,3 +55,7 @@ In 10 of those 30 seeds the withholder was not reported within 22 s.
 | a brief outage is called `withholding`, of 16 | 0 | 0 |
 
 **Left.** On a sparse stream the receiver can leave before its first sample, which takes four batches. That has an expected failure.
+
+**Tried for it, and taken back:** ending the sample early as the node leaves the feed, if the link has owed two batches and brought none. Two of the test's three capacities still failed.
+At 1 Mbit/s the withholder owed one batch in 8 s, and at 1.5 two, since the receiver declines the feed on all its uplinks while it is behind. A charge on one batch would make any lost batch `withholding`.
+What is left to try is to keep the feed on over an uplink whose room no repair needs.

@@ -11,4 +11,4 @@ Otherwise, from format 6, the trail is [referred to a source](naming-lies-that-n
 
 **What stays.** Beyond 50 a second these audits are samples. Nothing can convict once the batch has expired, or no node has the plan. A trail that comes in time, and whose packets then go unused, is not audited.
 
-**Tests.** `scenarios/late-lies-end-at-a-relay.toml` was an expected failure. Three in `sim/tests/mesh/unread.rs` are new.
+**Tests.** `scenarios/late-lies-end-at-a-relay.toml` was an expected failure. `stale-lies-end-at-a-relay.toml` and the two on old plans in `sim/tests/mesh/unread.rs` are new, and fail without the fix.

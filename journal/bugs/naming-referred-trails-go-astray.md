@@ -11,4 +11,4 @@ If only one of them avoids the liar, all of 20 trails miss it 3 times in 10,000.
 
 **What stays.** A liar that is the only way to every source can still drop them.
 
-**Tests.** `scenarios/undecoded-lies-nearer-to-a-standby.toml`, which fails without the fix, and the two `undecoded_lies…` in `sim/tests/mesh/unread.rs`. The second of those is an expected failure.
+**Tests.** `scenarios/undecoded-lies-nearer-to-a-standby.toml`, which fails without the fix, and the two `undecoded_lies…` in `sim/tests/mesh/unread.rs`. The first has not been seen to fail, and the second is an expected failure.

@@ -25,11 +25,17 @@ That is `scenarios/failing/proof-on-a-narrow-way-back.toml`, and only the first 
 Leaves are hashes of whole packets, so a verifier needs all the inputs, or the batch that gives them. A batch of 48,000 B takes 6 s at 64 kbit/s.
 Hashing packets in pieces would allow a shorter proof, at a cost to every flight. Naming on a source's word would break "only on a proof". Neither was built.
 
+Checked by a second reader (a model): this holds for today's statements, and is no proof that nothing can be done. The header hashes the batch whole and a leaf hashes a packet whole, so no part of either can be checked alone, and a batch need not compress.
+Sending the proof by several ways does not help a monitor with one link. Hashes in pieces would lower the limit, but some link is too narrow for any proof. It stays a bug.
+
 ## Starved receivers
 
 On seed 6 of `scenarios/failing/starved-receivers-name-a-liar.toml`, the liar's only victims have 3.5 ms of processor time in each 5 s. It lies from 3 s on.
 The first of them works through its backlog, meets an error at 25.9 s, and names the liar 1.8 s later. So the audit is not what waits, and no other node has the lie.
 Reading the newest frames first might meet it sooner. That was not built.
+
+Checked by a second reader (a model): the trace shows where the time goes, but not that it must. The audit took 1.8 s of this share, so the 5 s could be met by a receiver that read a lie at once.
+Only below about a third of this share would the audit itself be too slow. No other node can stand in, as the liar sends its statements to its victims alone. It stays a bug, and no fix has been tried.
 
 ## Undecoded lies below a liar that is the only way to a source
 
@@ -43,5 +49,7 @@ Checked by a second reader (a model): [the argument](../naming-on-proof.md#why-n
 - Naming on the word of several relays, or of all the liar's children. Colluders can be all of them, and a receiver must get nobody named.
 - Having the sender show what it sent. It shows the true bytes in both runs.
 - Moving the accuser to another uplink, to see whether errors follow. Either liar can stop at that moment.
+
+A third reader (a model) considered having the victim refer the trail to a source, as for late lies. The trail is true, so it convicts nobody.
 
 Such errors within t are corrected all the same. Of 1,000 batches, 4 came by repair when two relays were lied to, and none when a receiver was.
