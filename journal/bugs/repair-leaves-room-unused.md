@@ -1,6 +1,6 @@
 # Repair leaves room unused
 
-Found by the expected failures in `scenarios/failing/`, and traced in the simulator. **Two are fixed, one is rarer, and the rest are open.** Nothing changes on the wire.
+Found by the expected failures in `scenarios/failing/`, and traced in the simulator. **Some are fixed, and the last section lists those that are open.** Nothing changes on the wire.
 
 ## Fixed
 
@@ -10,7 +10,7 @@ Found by the expected failures in `scenarios/failing/`, and traced in the simula
 | `shared-queue-under-a-heavy-stream` | Windows of frames stayed near 10 until batches were about to expire. | They follow the real round trip once the node lags, unless it is overloaded itself. | A [like change](39-queues-of-seconds-and-starved-hosts.md) without that exception lost batches below starved relays. That run was not repeated. |
 | `slow-to-catch-up-after-spells-of-loss`, `copies_of_one_lost_packet_teach_no_hold` | Copies passed for reordering, so the neighbour waited nearly 700 ms at every later loss. | A late packet counts once, and overdue copies are dropped. | See long bursts, below. |
 
-I saw both scenarios fail without their fixes. The second held on seeds 1 to 6 in a trial build, but as built seed 5 still ends late, so it stays an expected failure.
+I saw both scenarios fail without their fixes. The second held on seeds 1 to 6 in a trial build, but as built seed 5 still ends late, until the changes under "Built later".
 
 ## A fade to a trickle
 
@@ -26,9 +26,9 @@ The link's window reached 195 packets on a path that held 9, since a trial that 
 | both of those, with the pings and rounds below | 1 of 24 |
 
 I first guessed that the link's window was the main cause. Mending it alone changed nothing. With it, one receiver of `starved-relays-and-lossy-links` ended 5,991 batches short at the default `keep_s`, so it was undone.
-Leaving out either change to windows cured that run too, so the stall itself has not been traced.
+Leaving out either change to windows cured that run too, and [the stall](link-is-up-but-carries-no-message.md) was traced later.
 
-## Tried, and not built
+## Tried, and not built at first
 
 f3306fae has the last form of these, beside main's line.
 A tester (a model) of the fixes saw a receiver catch up later than before on a link of 300 ms that was declared as 30.
@@ -43,3 +43,25 @@ With the load ended at 17 s, `long-bursts-on-a-long-trunk` lost batches in 4 of 
 | That, and a rescue's queue grows only while the link has none | Stale commands behind two trunks: from 1,191 to 50. |
 | Returning subscriptions always keep to a short queue | Stale commands on an undeclared link: from 147 to 30. |
 | Six mixes of such changes, on `starved-relays-and-lossy-links` | 29,863 to 35,078 expired, against 29,869. Some of a starved relay's links keep windows of 8 packets, while others have thousands. |
+
+## Built later
+
+f18bcc71 and 7bc3f850 have all of f3306fae but its rule on trials. Without that rule, `a_link_that_its_feed_overfills…` passes.
+They cost a long link that loses a tenth up to 16 copies of each packet, within a quarter of its window.
+
+| test | before | after |
+| --- | --- | --- |
+| `heavier-loss-on-a-long-trunk` | fails at seed 215 | holds on 512 seeds |
+| `slow-repair-on-a-long-uneven-chain` | fails at seed 3 | holds on 48 |
+| `slow-to-catch-up-after-spells-of-loss` | fails at seed 5 | holds on 8, which is few |
+| `a_long_link_is_soon_up_to_speed_whichever…` | an expected failure | holds on 24 |
+| `long-bursts-on-a-long-trunk`, cut to 17 s | 12 of 96 lose batches | 4 of 96 |
+
+The rise in long bursts was no regression: on seeds 1 to 96, release 0.5.0 fails 12 times too.
+
+## Open
+
+- Long bursts, a fade to a trickle (7 of 96 seeds), starved relays, and the late catch-up below a liar.
+- Stale commands beside a returning subscriber, in both tests of `returning.rs`.
+- Of 24 capacities from 56 to 102 kbit/s, three make an overfilled link pass for down or hide a node for 2 s, both before and after. Not traced.
+- A nonce lapses at 3 s. Beyond a round trip of 3.5 s, `silent` is as promised. A second reader (a model) found that this argument leaves out 3 to 3.5 s. No fix was tried.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Event, Topic};
@@ -20,22 +21,72 @@ fn logged(rig: &Rig) -> BTreeSet<String> {
     faults.collect()
 }
 
+/// Four seconds after the monitor has started, with so many bits a second left on the trunk.
+fn overfilled(capacity: u64) -> Rig {
+    let mut rig = Rig::new(&trunk());
+    rig.load(3000);
+    rig.set("a", "b", Conditions { capacity: Some(capacity), ..Conditions::default() });
+    rig.world.kill(rig.id("m"));
+    rig.load(5000);
+    rig.world.start(rig.id("m"));
+    rig.load(4000);
+    rig
+}
+
 #[test]
 fn a_link_that_its_feed_overfills_is_only_lossy_and_hides_nobody_from_a_monitor_that_starts() {
     for capacity in [64_000, 512_000, 1_500_000, 2_000_000] {
-        let mut rig = Rig::new(&trunk());
-        rig.load(3000);
-        rig.set("a", "b", Conditions { capacity: Some(capacity), ..Conditions::default() });
-        rig.world.kill(rig.id("m"));
-        rig.load(5000);
-        rig.world.start(rig.id("m"));
-        rig.load(4000);
+        let mut rig = overfilled(capacity);
         for _ in 0..25 {
             rig.load(1000);
             assert_eq!(unheard(&mut rig), [""; 0], "at {capacity}");
         }
         assert_eq!(Vec::from_iter(logged(&rig)), ["a>b: lossy"], "at {capacity}");
     }
+}
+
+/// About one of these capacities in eight shows it.
+#[test]
+#[should_panic(expected = "known bug: a drowned link passes for down")]
+fn a_link_that_its_feed_overfills_is_only_lossy_at_any_capacity_near_64_kbit() {
+    for capacity in (48_000..=104_000).step_by(1000) {
+        let mut rig = overfilled(capacity);
+        rig.load(1000);
+        let hidden = unheard(&mut rig);
+        rig.load(24_000);
+        let is_right = hidden.is_empty() && Vec::from_iter(logged(&rig)) == ["a>b: lossy"];
+        assert!(
+            is_right,
+            "known bug: a drowned link passes for down, at {capacity}: {hidden:?} {:?}",
+            logged(&rig)
+        );
+    }
+}
+
+/// A head that took 3.2 s was signed within the 3.5 s that `silent` allows, but its nonce has lapsed at 3 s.
+#[test]
+#[should_panic(expected = "known bug: silent though the source answers in time")]
+fn a_receiver_is_not_always_silent_behind_an_undeclared_round_trip_of_just_over_three_seconds() {
+    let hears = |one_way_ms| {
+        let mut rig = Rig::new(&trunk());
+        // A step would end the session.
+        for delay in (50..=one_way_ms).step_by(50).map(std::time::Duration::from_millis) {
+            rig.set("a", "b", Conditions { delay, ..Conditions::default() });
+            rig.set("b", "a", Conditions { delay, ..Conditions::default() });
+            rig.load(500);
+        }
+        rig.load(10_000);
+        let hears = (0..200).any(|_| {
+            rig.load(100);
+            let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
+            own.streams["s"].state != State::Silent
+        });
+        rig.wait(10_000);
+        rig.drain();
+        hears
+    };
+    assert!(hears(1400));
+    assert!(hears(1600), "known bug: silent though the source answers in time");
 }
 
 #[test]
