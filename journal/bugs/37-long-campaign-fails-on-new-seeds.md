@@ -24,7 +24,7 @@ With a fifth lost for 4 s in every 9, over 100 s:
 
 Doubling would also have brought the first bug back after a few spells of loss.
 
-**What is left.** In `scenarios/failing/slow-to-catch-up-after-spells-of-loss.toml` a receiver goes without its feed and catches up a
+**What is left.** In `scenarios/slow-to-catch-up-after-spells-of-loss.toml` a receiver goes without its feed and catches up a
 few seconds late, in 6 seeds of 6. Nothing is lost. With a memory of a minute it failed 7 of 7, some with losses. With the first fix
 it failed none, as the receiver happened to keep its feed. Why repair alone is that slow there was not traced.
 

@@ -8,7 +8,7 @@ Our own pings added at most 64 packets to a window, and stopped at the first tha
 
 **Fix.** An end that has had no acknowledgement for a second, and for four round trips, sends one packet whatever its window. That packet is the cost. Nothing changes on the wire.
 
-**Test.** `messages_flow_again_within_three_seconds_however_long_only_pulses_got_through`. Messages come 2.04 s after the loss ends, whether it lasted 5 s or 70.
+**Test.** `messages_flow_again_within_three_seconds_however_long_only_pulses_got_through`, which I saw fail with probes off. Messages come 2.04 s after the loss ends, whether it lasted 5 s or 70.
 I first allowed 2 s, forgetting that each end needs a probe of its own.
 
 **Not shown.** I tried turning probes on only at 90 s of the stalled run. Their timers alone changed the run, and it did not stall.

@@ -35,6 +35,6 @@ Our first suspect was the window of messages. In the traces of three failing see
 But the stream sends more than it declares, and with its spares the feed fills the link, so they come at 13 a second, and the relay dies first. The last two rows tried to mend that. They make the
 receiver leave the feed again, but each merge leaves a new seam of the same size. A cure needs the room that the feed really leaves, which the receiver does not know.
 
-**Tests.** `an_outage_does_not_pass_for_the_seam_of_a_merge_that_came_before_the_first_heartbeat` in `crates/order`. `scenarios/failing/slow-repair-on-a-long-uneven-chain.toml` shows what is left.
+**Tests.** `an_outage_does_not_pass_for_the_seam_of_a_merge_that_came_before_the_first_heartbeat` in `crates/order`. `scenarios/slow-repair-on-a-long-uneven-chain.toml` showed what was left.
 
 **Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).

@@ -63,11 +63,11 @@ fn a_link_that_its_feed_overfills_is_only_lossy_at_any_capacity_near_64_kbit() {
     }
 }
 
-/// A head that took 3.2 s was signed within the 3.5 s that `silent` allows, but its nonce has lapsed at 3 s.
+/// A head that took 3.2 s was signed within the 3.5 s that `silent` allows.
 #[test]
 #[should_panic(expected = "known bug: silent though the source answers in time")]
-fn a_receiver_is_not_always_silent_behind_an_undeclared_round_trip_of_just_over_three_seconds() {
-    let hears = |one_way_ms| {
+fn a_receiver_is_not_silent_behind_an_undeclared_round_trip_of_just_over_three_seconds() {
+    let silences = |one_way_ms| {
         let mut rig = Rig::new(&trunk());
         // A step would end the session.
         for delay in (50..=one_way_ms).step_by(50).map(std::time::Duration::from_millis) {
@@ -76,17 +76,19 @@ fn a_receiver_is_not_always_silent_behind_an_undeclared_round_trip_of_just_over_
             rig.load(500);
         }
         rig.load(10_000);
-        let hears = (0..200).any(|_| {
-            rig.load(100);
-            let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
-            own.streams["s"].state != State::Silent
-        });
+        let silent = (0..200)
+            .filter(|_| {
+                rig.load(100);
+                let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
+                own.streams["s"].state == State::Silent
+            })
+            .count();
         rig.wait(10_000);
         rig.drain();
-        hears
+        silent
     };
-    assert!(hears(1400));
-    assert!(hears(1600), "known bug: silent though the source answers in time");
+    assert_eq!(silences(1000), 0);
+    assert_eq!(silences(1600), 0, "known bug: silent though the source answers in time");
 }
 
 #[test]
