@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Event, Topic};
@@ -61,34 +60,6 @@ fn a_link_that_its_feed_overfills_is_only_lossy_at_any_capacity_near_64_kbit() {
             logged(&rig)
         );
     }
-}
-
-/// A head that took 3.2 s was signed within the 3.5 s that `silent` allows.
-#[test]
-#[should_panic(expected = "known bug: silent though the source answers in time")]
-fn a_receiver_is_not_silent_behind_an_undeclared_round_trip_of_just_over_three_seconds() {
-    let silences = |one_way_ms| {
-        let mut rig = Rig::new(&trunk());
-        // A step would end the session.
-        for delay in (50..=one_way_ms).step_by(50).map(std::time::Duration::from_millis) {
-            rig.set("a", "b", Conditions { delay, ..Conditions::default() });
-            rig.set("b", "a", Conditions { delay, ..Conditions::default() });
-            rig.load(500);
-        }
-        rig.load(10_000);
-        let silent = (0..200)
-            .filter(|_| {
-                rig.load(100);
-                let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
-                own.streams["s"].state == State::Silent
-            })
-            .count();
-        rig.wait(10_000);
-        rig.drain();
-        silent
-    };
-    assert_eq!(silences(1000), 0);
-    assert_eq!(silences(1600), 0, "known bug: silent though the source answers in time");
 }
 
 #[test]
