@@ -395,3 +395,9 @@ A model that wrote none of these read them as they stand.
 | The lab's liars | Still no scenario has a false preview. |
 
 `docs/promises.md` promises no less than at a01b03c1. Replies lost the exception for a restart, and complete subscribers the one for a keeper that was away. Its first lines now point to the known issues too, which `limits.md` had held.
+
+## After 974a9643
+
+Each expected failure in `scenarios/failing/` now runs its first eight seeds, even if one fails. That showed no other breach in the 14 files. Later seeds are still unchecked.
+Twelve tests of `cli` and `hosts` expect no takeover, or use format 4. They now ask for manual failover, so that both suites pass with `AUTO_FAILOVER=1`. CI does not run them that way.
+`two_subscribers_with_positions_cannot_share_a_file` is gone, and `shared_files.rs` checks the refusal for frames. The expected failure for shared files now passes, but with `--format lines`: raw bytes still need a file each.
