@@ -401,3 +401,8 @@ A model that wrote none of these read them as they stand.
 Each expected failure in `scenarios/failing/` now runs its first eight seeds, even if one fails. That showed no other breach in the 14 files. Later seeds are still unchecked.
 Twelve tests of `cli` and `hosts` expect no takeover, or use format 4. They now ask for manual failover, so that both suites pass with `AUTO_FAILOVER=1`. CI does not run them that way.
 `two_subscribers_with_positions_cannot_share_a_file` is gone, and `shared_files.rs` checks the refusal for frames. The expected failure for shared files now passes, but with `--format lines`: raw bytes still need a file each.
+
+## After e31defc5
+
+`starved-mesh-sends-no-second-copies` and `slow-start-under-seconds-of-jitter` each held on 18 seeds. `reroute-while-flights-linger` passes 50 ms on 6 seeds of 64, by up to 12 ms, and on 4 with 0.5.0. Its three seeds hid that, so a copy is now an expected failure.
+`a_stored_high_water_mark…` also starts an emptied relay, since a writer at format 6 waits for one before it judges its keepers.

@@ -10,7 +10,7 @@ use rustix::process::getuid;
 
 use crate::grid::{Grid, NODES, copy, eventually};
 
-const RELEASES: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0", "0.5.0"];
+const RELEASES: [&str; 7] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0", "0.5.0", "0.6.0"];
 /// The first release whose topology runs as it is.
 const OLDEST_LIVE: usize = 4;
 
@@ -133,10 +133,11 @@ fn a_stored_digest_refuses_a_job_that_began_otherwise() {
 fn a_stored_high_water_mark_shows_that_the_keepers_have_lost_the_log() {
     // Earlier releases kept none.
     on_each_from(3, |grid| {
-        for keeper in 1..=3 {
-            fs::remove_dir_all(grid.path(&format!("keeper-{keeper}/data"))).unwrap();
+        // From format 6 a writer first waits for a relay. This one is emptied too, so only the mark can tell.
+        for node in ["keeper-1", "keeper-2", "keeper-3", "relay-2"] {
+            fs::remove_dir_all(grid.path(&format!("{node}/data"))).unwrap();
         }
-        grid.start("keeper-1 keeper-2 keeper-3 source-1");
+        grid.start("keeper-1 keeper-2 keeper-3 relay-2 source-1");
         eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
     });
 }
