@@ -7,7 +7,7 @@
 **Fix.** Revoking a source's key revokes the one before it. Their stored batches are signed anew, as for any revocation.
 
 `apply` now also says that a revocation leaves committed batches to be delivered, and asks about that in a question of its own. At a terminal, only `--deliver-revoked` or `log expire` spares that question.
-Without a terminal it refuses, and names both ways on. That breaks scripts that follow the runbook of 0.5.0: the thief's key stays in force until they add the flag. For that reason `--yes` at first answered for them, and the test was an expected failure. Discarding by default would lose acknowledged batches.
+Without a terminal `--yes` still answers it, which is an expected failure. [Refusing was built, and lost](../revoking-in-a-script.md).
 
 **Tests.** `revoking_a_sources_key_revokes_the_one_that_lay_beside_it` in `crates/topology/tests/lineage.rs`, and `crates/rankcast/tests/cli/revoking.rs`.
 

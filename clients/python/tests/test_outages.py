@@ -312,7 +312,7 @@ def test_a_source_that_was_moved_does_not_deny_what_it_sent_on_its_former_stream
 
 def apply_draft(mesh: Mesh, draft: str) -> None:
     (mesh / "topology.toml").write_text(draft)
-    command = [RANKCAST, "topology", "apply", "--yes", "--deliver-revoked", "--all", "--wait", "50s"]
+    command = [RANKCAST, "topology", "apply", "--yes", "--all", "--wait", "50s"]
     subprocess.run(command, cwd=mesh.root, check=True)
 
 

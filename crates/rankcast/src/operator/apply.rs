@@ -41,8 +41,7 @@ pub struct ApplyArgs {
     #[arg(long, short)]
     yes: bool,
     /// Go on delivering what a source committed under a key that this version revokes
-    // Off, an operator at a terminal is asked about that, even with `--yes`, and a script is refused.
-    // See journal/bugs/addresses-previous-key-outlives-a-revocation.md.
+    // Off, an operator at a terminal is asked about that, even with `--yes`. See journal/bugs/addresses-previous-key-outlives-a-revocation.md.
     #[arg(long)]
     deliver_revoked: bool,
     /// How long to wait for every node to report the new version
@@ -123,12 +122,9 @@ impl<'a> Session<'a> {
                 "  ! stream {stream} still delivers what was committed under the revoked key. To discard that, use \
                  `rankcast log expire {stream} --before N`"
             );
-            if !self.args.deliver_revoked {
-                ensure!(
-                    io::stdin().is_terminal() && io::stderr().is_terminal(),
-                    "nothing was applied, so the key is not revoked yet. Add --deliver-revoked to deliver what stream \
-                     {stream} committed under it, or apply with `rankcast log expire {stream} --before N` to discard that"
-                );
+            // A script of release 0.5.0 can answer nothing, and must still shut the thief out.
+            let is_script = self.args.yes && !(io::stdin().is_terminal() && io::stderr().is_terminal());
+            if !self.args.deliver_revoked && !is_script {
                 confirm("Deliver those batches, a thief's too?")?;
             }
         }

@@ -423,7 +423,7 @@ def test_the_history_names_a_revoked_source_for_what_it_committed(grid):
     new = grid.ok("keygen", "rotate", "source-1").strip()
     lines = [line for line in text.replace(old, new).splitlines() if not line.startswith("revoked")]
     (grid / "topology.toml").write_text("\n".join([f'revoked = ["{old}"]', *lines]))
-    grid.ok("topology", "apply", "--yes", "--deliver-revoked", "--via", "standby-1")
+    grid.ok("topology", "apply", "--yes", "--via", "standby-1")
     grid.start("monitor")
     eventually("the record", lambda: grid.run("trace", "monitor", "north/1").returncode == 0)
     assert json.loads(grid.ok("trace", "monitor", "north/1", "--json"))["source"] == "source-1"
