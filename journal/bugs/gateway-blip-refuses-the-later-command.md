@@ -8,6 +8,6 @@ Found by a tester (a model) of [an earlier fix](gateway-pause-reverses-commands.
 
 **Fix.** The two batches swap jobs. The first one's age shows the earliest that the command came. The second's `valid_for` shows how long ago it was read, and that batch is sent only once the first has got through. The earlier of the two bounds counts. No message changes.
 
-**Cost.** None measured. If both of a command's batches are slow, as from a far gateway or in two blips, another master's that follows within that delay is still refused, and told so. Nothing at the RTU bounds a delay from below, and passing it could reverse the two.
+**Cost.** None measured. If both of a command's batches are slow, as from a far gateway or in two blips, another master's that follows within that delay is still refused, and told so, unless [the log orders them](gateway-slow-way-refuses-the-later-command.md). Nothing at the RTU bounds a delay from below, and passing it could reverse the two.
 
 **Test.** `test_a_later_command_follows_another_gateways_that_the_mesh_held_up_beside_it`, in `hosts/test_connectors.py`. It was seen to fail without the fix.

@@ -21,6 +21,7 @@ use crate::{
     message::{Answer, CONSUMER, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
     orphans::Orphans,
     pace::Pace,
+    precedence::TOGETHER,
 };
 
 /// How long a source that serves is waited for.
@@ -146,17 +147,25 @@ impl Carrier {
             let ((own, ended), carrier) = (oneshot::channel(), self.clone());
             let turn = Turn { before: latest.insert(command.asdu.common_address(), ended), own };
             tokio::spawn(async move {
-                let prepared = command.reply(sent, &carrier.confirmer, stale_at).await;
+                let seq = command.number(sent, stale_at).await;
+                let is_in_log_order = clock::now() <= command.came + TOGETHER;
+                let prepared = command.reply(seq, &carrier.confirmer, stale_at).await;
                 if let Answer::Prepared(_) = prepared {
                     carrier.paced(|pace, _| pace.measure(clock::now().saturating_sub(asked), clock::now()));
                 }
-                carrier.commit(&command, prepared, turn).await;
+                carrier.commit(&command, prepared, is_in_log_order, turn).await;
                 drop(place);
             });
         }
     }
 
-    async fn commit(&self, command: &Command, prepared: Answer, Turn { before, own }: Turn) {
+    async fn commit(
+        &self,
+        command: &Command,
+        prepared: Answer,
+        is_in_log_order: bool,
+        Turn { before, own }: Turn,
+    ) {
         let Command { asdu, came, master, .. } = command;
         if let Some(before) = before {
             _ = before.await;
@@ -171,9 +180,10 @@ impl Carrier {
         let stale_at = *came + self.valid_for;
         let orphans = || self.orphans.lock().expect("no holder panics");
         orphans().commit(ticket, asdu, stale_at, clock::now());
-        let sent = self.send(command, Request::Commit(ticket), stale_at).await;
+        let sent = self.send(command, ticket.commit(is_in_log_order), stale_at).await;
         drop(own);
-        let confirmation = match command.reply(sent, &self.confirmer, stale_at + TO_CONFIRM).await {
+        let seq = command.number(sent, stale_at + TO_CONFIRM).await;
+        let confirmation = match command.reply(seq, &self.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
             Answer::Refused(why) => {
                 orphans().withdraw(ticket);
@@ -197,7 +207,8 @@ impl Carrier {
     async fn finish(&self, command: &Command, ticket: Ticket, until: Duration) {
         wait_until(self.paced(|pace, rate| pace.book(1, rate, clock::now()))).await;
         let sent = self.send(command, Request::Finish(ticket), until).await;
-        if let Answer::Rtu(end) = command.reply(sent, &self.terminations, until).await
+        let seq = command.number(sent, until).await;
+        if let Answer::Rtu(end) = command.reply(seq, &self.terminations, until).await
             && end.subject() == command.asdu.subject()
             && end.cause() == cause::TERMINATION
         {
@@ -209,7 +220,7 @@ impl Carrier {
     async fn send(&self, command: &Command, request: Request, until: Duration) -> Result<Receipt, String> {
         self.gone.borrow().get(&command.receiver).cloned().map_or(Ok(()), Err)?;
         let (made, valid_for) = match (&request, clock::now()) {
-            (Request::Commit(_), now) => {
+            (Request::Commit(_) | Request::CommitInLogOrder(_), now) => {
                 let held = now.saturating_sub(command.read);
                 (command.came + held, self.valid_for.saturating_sub(held))
             }
@@ -232,6 +243,14 @@ impl Carrier {
     }
 }
 
+pub fn is_same_name(one: &str, other: &str) -> bool {
+    one.to_lowercase() == other.to_lowercase()
+}
+
+pub fn is_a_group(name: &str) -> String {
+    format!("{name} is a group, and a station is at one receiver")
+}
+
 /// Even a timer of no length would cost a millisecond.
 async fn wait_until(time: Duration) {
     if let Some(left) = time.checked_sub(clock::now()) {
@@ -240,29 +259,50 @@ async fn wait_until(time: Duration) {
 }
 
 impl Command {
-    /// Waits for the reply to a request `until` that time on [`clock::now`].
-    async fn reply(&self, sent: Result<Receipt, String>, confirmer: &Confirmer, until: Duration) -> Answer {
-        let patience = until.saturating_sub(clock::now());
-        let receipt = match sent {
-            Ok(receipt) => receipt,
-            Err(why) => return Answer::Refused(why),
+    /// Waits for a request's number in the log `until` that time on [`clock::now`].
+    async fn number(&self, sent: Result<Receipt, String>, until: Duration) -> Result<u64, Answer> {
+        let receipt = sent.map_err(Answer::Refused)?;
+        self.within(until, async { Ok(receipt.await?.number()?) }).await
+    }
+
+    /// Waits for the reply to a request `until` that time.
+    async fn reply(&self, seq: Result<u64, Answer>, confirmer: &Confirmer, until: Duration) -> Answer {
+        let seq = match seq {
+            Ok(seq) => seq,
+            Err(failure) => return failure,
         };
         let replies = async {
-            let (seq, wait) = (receipt.await?.number()?, Wait::of([&self.receiver]).timeout(patience));
+            let wait = Wait::of([&self.receiver]).timeout(until.saturating_sub(clock::now()));
             match confirmer.replies(seq, &wait).await? {
                 first if first.iter().all(|reply| reply.consumer == CONSUMER) => Ok(first),
                 // This takes longer, as it waits for the gateway's acknowledgement too.
                 _ => confirmer.replies(seq, &wait.taken_by(CONSUMER)).await,
             }
         };
-        match timeout(patience, replies).await {
-            Ok(Ok(replies)) => {
+        match self.within(until, replies).await {
+            // The name has become a group's since the start, and a member's RTU may have the same common address.
+            Ok(replies) if replies.iter().any(|reply| !is_same_name(&reply.receiver, &self.receiver)) => {
+                Answer::InDoubt(is_a_group(&self.receiver))
+            }
+            Ok(replies) => {
                 let answer = replies.first().and_then(|reply| serde_json::from_slice(&reply.payload).ok());
                 answer.unwrap_or_else(|| Answer::InDoubt("a consumer that is no gateway has replied".into()))
             }
-            Ok(Err(Unconfirmed::Failed(Error::NotSent(why)))) => Answer::Refused(why),
-            Ok(Err(why)) => Answer::InDoubt(why.to_string()),
-            Err(_) => Answer::InDoubt(format!("no reply has come from {} in time", self.receiver)),
+            Err(failure) => failure,
+        }
+    }
+
+    /// Runs one step of a request. An error is what its failure says of the command.
+    async fn within<T>(
+        &self,
+        until: Duration,
+        step: impl Future<Output = Result<T, Unconfirmed>>,
+    ) -> Result<T, Answer> {
+        match timeout(until.saturating_sub(clock::now()), step).await {
+            Ok(Ok(done)) => Ok(done),
+            Ok(Err(Unconfirmed::Failed(Error::NotSent(why)))) => Err(Answer::Refused(why)),
+            Ok(Err(why)) => Err(Answer::InDoubt(why.to_string())),
+            Err(_) => Err(Answer::InDoubt(format!("no reply has come from {} in time", self.receiver))),
         }
     }
 

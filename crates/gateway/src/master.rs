@@ -39,7 +39,7 @@ type Stations = BTreeMap<u16, (String, FileError)>;
 struct Gateway {
     stations: Stations,
     carrier: Arc<Carrier>,
-    precedence: Mutex<Precedence>,
+    precedence: Mutex<Precedence<String>>,
 }
 
 /// Takes masters' commands at `address`, and sends each to the receiver that `stations` gives, unless that takes longer than
@@ -55,11 +55,9 @@ pub async fn run(
     let publisher = carrier::open(&sources).await?;
     for (receiver, row) in stations.values() {
         let cause = match publisher.confirmer().check(&Wait::of([receiver])).await {
-            Ok(meant) if meant.iter().map(|name| name.to_lowercase()).eq([receiver.to_lowercase()]) => {
-                continue;
-            }
+            Ok(meant) if matches!(&meant[..], [one] if carrier::is_same_name(one, receiver)) => continue,
             // Whichever of them answered first would carry the command out.
-            Ok(_) => format!("{receiver} is a group, and a station is at one receiver"),
+            Ok(_) => carrier::is_a_group(receiver),
             Err(Error::Refused(cause)) => cause,
             Err(other) => return Err(other.into()),
         };
@@ -121,7 +119,10 @@ impl Gateway {
                 match self.route(&asdu) {
                     Ok(receiver) => {
                         let (came, master) = (connection.drained, master.clone());
-                        self.admit(Command { asdu, receiver, came, read: clock::now(), master }, &from);
+                        self.admit(
+                            Command { asdu, receiver, came, read: clock::now(), master },
+                            from.clone(),
+                        );
                     }
                     Err(own) => own.into_iter().for_each(|it| connection.session.send(it, Instant::now())),
                 }
@@ -129,9 +130,9 @@ impl Gateway {
         }
     }
 
-    fn admit(&self, command: Command, from: &str) {
+    fn admit(&self, command: Command, from: String) {
         let (mut precedence, read) = (self.precedence.lock().expect("no holder panics"), Instant::now());
-        if precedence.is_overtaken(&command.asdu, from, read - (command.read - command.came)) {
+        if precedence.overtaker(&command.asdu, &from, read - (command.read - command.came)).is_some() {
             return command.refuse(OVERTAKEN);
         }
         precedence.note(&command.asdu, from, read);

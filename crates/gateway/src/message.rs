@@ -15,14 +15,27 @@ pub const TO_TERMINATE: Duration = Duration::from_secs(30);
 /// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
 pub const NEVER: Duration = Duration::from_secs(60);
 
+/// How a ticket starts if its gateway knows [`Request::CommitInLogOrder`]. Those of release 0.5.0 are all random.
+const KNOWS_LOG_ORDER: [u8; 4] = *b"log1";
+
 /// Random, and good for one command at the process that gave it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(#[serde(with = "hex")] pub [u8; 16]);
 
 impl Ticket {
     /// Draws one for the process that has drawn this `run`.
-    pub fn draw(run: u64) -> Result<Self, getrandom::Error> {
-        Ok(Self((u128::from(run) << 64 | u128::from(getrandom::u64()?)).to_be_bytes()))
+    pub fn draw(run: u32) -> Result<Self, getrandom::Error> {
+        let mut bytes = (u128::from(run) << 64 | u128::from(getrandom::u64()?)).to_be_bytes();
+        bytes[..KNOWS_LOG_ORDER.len()].copy_from_slice(&KNOWS_LOG_ORDER);
+        Ok(Self(bytes))
+    }
+
+    /// The request that spends it, in words that its gateway knows.
+    pub fn commit(self, is_in_log_order: bool) -> Request {
+        match is_in_log_order && self.0.starts_with(&KNOWS_LOG_ORDER) {
+            true => Request::CommitInLogOrder(self),
+            false => Request::Commit(self),
+        }
     }
 
     /// The half that one process's tickets share.
@@ -41,6 +54,10 @@ pub enum Request {
     /// less by the time since the command was read.
     #[serde(rename = "iec104_commit")]
     Commit(Ticket),
+    /// The same, for a command whose first batch was in the log within [`TOGETHER`](crate::precedence::TOGETHER) of its coming.
+    /// So no command that is before it there came much later.
+    #[serde(rename = "iec104_commit_in_log_order")]
+    CommitInLogOrder(Ticket),
     /// Answer with the termination.
     #[serde(rename = "iec104_finish")]
     Finish(Ticket),

@@ -1,7 +1,8 @@
 //! Which of two senders had its command for an object later. Each keeps only its own commands in order.
 //!
 //! A command came at some time between the last look at its socket and its reading. It may follow another sender's only if it
-//! certainly came later.
+//! certainly came later. Clocks show that only if the way to the RTU is quick. One log's order shows it on any way, for a command
+//! that got into the log at once.
 
 use std::{
     collections::HashMap,
@@ -13,7 +14,7 @@ use crate::{asdu::Asdu, connection::LOOK_EVERY};
 /// Longer than a master lets any command wait.
 const REMEMBERED: Duration = Duration::from_secs(60);
 /// Commands that come within this time of each other may go in either order. It covers a late look, and an age's excess.
-const TOGETHER: Duration = LOOK_EVERY.saturating_mul(3);
+pub const TOGETHER: Duration = LOOK_EVERY.saturating_mul(3);
 pub const OVERTAKEN: &str = "another master's command for its object went first, and may be the later";
 
 /// A batch's times at the RTU's gateway.
@@ -37,19 +38,20 @@ impl Dates {
 
 /// For each object, the sender of the last command that went on, and when that command was read.
 #[derive(Default)]
-pub struct Precedence(HashMap<Vec<u8>, (String, Instant)>);
+pub struct Precedence<S>(HashMap<Vec<u8>, (S, Instant)>);
 
-impl Precedence {
-    /// Whether another sender's command has gone first that may be later than this, which `came` no earlier than then.
-    pub fn is_overtaken(&self, command: &Asdu, sender: &str, came: Instant) -> bool {
-        self.0.get(command.object()).is_some_and(|(other, read)| other != sender && came + TOGETHER < *read)
+impl<S: PartialEq> Precedence<S> {
+    /// The other sender whose command has gone first and may be later than this, which `came` no earlier than then.
+    pub fn overtaker(&self, command: &Asdu, sender: &S, came: Instant) -> Option<&S> {
+        let (other, read) = self.0.get(command.object())?;
+        (other != sender && came + TOGETHER < *read).then_some(other)
     }
 
     /// The command goes on.
-    pub fn note(&mut self, command: &Asdu, sender: &str, read: Instant) {
+    pub fn note(&mut self, command: &Asdu, sender: S, read: Instant) {
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, (_, earlier)| read < *earlier + REMEMBERED);
         }
-        self.0.insert(command.object().into(), (sender.into(), read));
+        self.0.insert(command.object().into(), (sender, read));
     }
 }

@@ -30,9 +30,10 @@ const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
 
 struct Gateway {
     receiver: Endpoint,
-    run: u64,
+    run: u32,
     streams: watch::Receiver<Vec<String>>,
-    precedence: Precedence,
+    /// A sender is known by its stream and its publisher.
+    precedence: Precedence<(String, String)>,
     subscriber: Subscriber,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
@@ -45,7 +46,7 @@ pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, addr
     subscriber.begin().await;
     let mut gateway = Gateway {
         receiver,
-        run: getrandom::u64()?,
+        run: getrandom::u32()?,
         streams,
         precedence: Precedence::default(),
         subscriber,
@@ -157,6 +158,7 @@ impl Gateway {
         let (asker, now) = ((stream, batch.seq), Instant::now());
         let made = now.checked_sub(batch.age.unwrap_or_default()).unwrap_or(now);
         let dates = Dates { made, arrived: now, valid_for };
+        let is_in_log_order = matches!(request, Request::CommitInLogOrder(_));
         match (request, obstacle) {
             (Request::Prepare(_), Some(obstacle)) => {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
@@ -164,15 +166,18 @@ impl Gateway {
             (Request::Prepare(command), None) => {
                 self.tickets.prepare(asker, Ticket::draw(self.run)?, command, dates);
             }
-            (Request::Commit(ticket), _) => {
+            (Request::Commit(ticket) | Request::CommitInLogOrder(ticket), _) => {
+                let sender = (asker.0.clone(), batch.publisher.clone());
                 let (is_overtaken, read) =
                     self.tickets.command(ticket).map_or((false, now), |(command, prepare)| {
                         let (came, read) = prepare.came_and_read(dates);
-                        (self.precedence.is_overtaken(command, &batch.publisher, came), read)
+                        let other = self.precedence.overtaker(command, &sender, came);
+                        // If the other's first batch is the later in the log, the tickets refuse this command.
+                        (other.is_some_and(|(stream, _)| !is_in_log_order || *stream != sender.0), read)
                     });
                 let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {
-                    self.precedence.note(&command, &batch.publisher, read);
+                    self.precedence.note(&command, sender, read);
                     rtu.send(command, now);
                 }
             }

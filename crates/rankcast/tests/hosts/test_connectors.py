@@ -1,5 +1,6 @@
 """The gateways, `file` and the history, through bursts, switchovers, signals and changes."""
 
+import itertools
 import json
 import os
 import queue
@@ -16,6 +17,7 @@ import tomllib
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
+import c104
 import pytest
 from grid import LOG, RANKCAST, eventually, known_bug, sh
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
@@ -273,6 +275,40 @@ def test_an_earlier_command_does_not_follow_a_far_gateways_later_one(grid):
         assert far.set(value + 1) == CONFIRMED
         gateway.send_signal(signal.SIGCONT)
         assert (near.answer(), plant.operated[-1]) == (CONFIRMED | NEGATIVE, value + 1)
+
+
+def test_a_later_command_follows_another_gateways_over_a_slow_way_to_the_rtu(grid):
+    plant = Plant(grid)
+    plant.gateways.pop("rtu").kill()
+    far = far_socket(grid, "receiver-1", 0.4)
+    grid.process([RANKCAST, "gateway", "iec104", far, *SIDES["rtu"].split()[1:]])
+    (_, first), (_, second) = patient_gateway(grid, 2406), patient_gateway(grid, 2407)
+    values = itertools.count(1, 2)
+
+    def are_both_confirmed():
+        first.send(value := next(values))
+        time.sleep(0.1)
+        second.send(value + 1)
+        confirmed = [value + at for at, master in enumerate([first, second]) if master.answer() == CONFIRMED]
+        assert [it for it in plant.operated if it >= value] == confirmed
+        return len(confirmed) == 2
+
+    # On a busy machine a command may take over 60 ms to reach the log, and is then rightly refused.
+    eventually("two commands in order", are_both_confirmed)
+
+
+def test_a_station_whose_receivers_name_becomes_a_groups_is_not_commanded_at_a_member(grid):
+    plant, master = working_plant(grid)
+    grid.edit('name = "receiver-1"\n', f'name = "receiver-1"\ngroups = {["receiver-2"]}\n')
+    plant.station = plant.rtu.add_station(common_address=18)
+    plant.add_point(io_address=1, type=c104.Type.C_SE_NC_1)
+    remove(grid, "receiver-2")
+
+    def is_settled():
+        assert (master.set(1, station=18), plant.operated) == (CONFIRMED | NEGATIVE, [])
+        return "receiver-2 is a group" in plant.log("master")
+
+    eventually("the cause", is_settled)
 
 
 def test_a_station_that_is_put_back_is_reached_though_the_writer_hears_of_that_last(grid):
