@@ -12,3 +12,5 @@ Every run kept every promise. This machine is slower than the manual's, so both 
 | `failover-killed` | 235, 227, 233 | 257, 228, 235 | 187, 189, 203 | 240, 216, 196 |
 
 By the medians, a receiver costs 9 to 26% more. That was enough to overload the tenth of the grid in two runs. We have not traced which fixes cost it. Receivers now save delivery times and replies.
+
+The same runs with 00818ac2 are in [the manual](../docs/performance.md#this-release-beside-050). There the tenth of the grid was overloaded in all three. One run of 0.5.0 missed the failover's own limit, at 307 ms.
