@@ -20,6 +20,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         holder_born: None,
         is_unsettled: false,
         interrupted: false,
+        known_from: Default::default(),
         sent: [].into(),
         connected: false,
     };

@@ -361,16 +361,15 @@ fn write_position(position: &Position) -> proto::Position {
     }
 }
 
-fn write_consumer(
-    node: &Handle,
-    Consumer { name, owner, positions, connected, holder, holder_born, sent, interrupted, .. }: Consumer,
-) -> proto::Consumer {
+fn write_consumer(node: &Handle, consumer: Consumer) -> proto::Consumer {
+    let receiver_age_us = node.consumers().age(&consumer).as_micros() as u64;
+    let Consumer { name, owner, positions, connected, holder, holder_born, sent, interrupted, .. } = consumer;
     let [acknowledged, begun] = [true, false]
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
     let (Rank { started_us, instance }, age_us) =
         (holder, holder_born.map(|born| born.age().as_micros() as u64));
     let holder = Some(proto::Holder { name: name.clone(), started_us, returning: true, instance, age_us });
-    let (sent, receiver_age_us) = (sent.into_iter().collect(), node.consumers().age().as_micros() as u64);
+    let sent = sent.into_iter().collect();
     proto::Consumer {
         name,
         owner,

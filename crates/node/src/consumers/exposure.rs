@@ -41,17 +41,32 @@ impl Exposure {
         self.passed.insert(stream.into());
     }
 
-    /// Returns whether that is news.
-    pub fn end(&mut self, reached: HashMap<String, Seq>) -> bool {
+    /// Takes the consumer's `streams`, each with its position and, if known, the log's end as the node started. Returns
+    /// whether that is news.
+    pub fn end<'a>(
+        &mut self,
+        reached: HashMap<String, Seq>,
+        streams: impl Iterator<Item = (&'a String, Seq, Option<Seq>)>,
+    ) -> bool {
         let reached: HashMap<_, _> =
             reached.into_iter().map(|(stream, next)| (stream.to_lowercase(), next)).collect();
-        // A run that leaves batches unread may have stopped short of where the interrupted one was.
-        let is_through = |(stream, sent)| self.passed.contains(stream) || reached.get(stream) >= Some(sent);
-        let has_passed = self.is_reading && !reached.is_empty() && self.holder.iter().all(is_through);
+        // The interrupted run may have had any batch before that end.
+        let is_through = |stream, next, end: Option<Seq>| {
+            self.is_reading && self.passed.contains(stream) || end.is_some_and(|end| end <= next)
+        };
+        let short = Vec::from_iter(streams.filter(|&(stream, next, end)| !is_through(stream, next, end)));
+        let has_passed =
+            !reached.is_empty() && short.iter().all(|(stream, ..)| !reached.contains_key(*stream));
         self.holder
             .iter_mut()
             .for_each(|(stream, sent)| *sent = reached.get(stream).map_or(0, |&next| next.min(*sent)));
         let is_settled = has_passed && std::mem::take(&mut self.was_interrupted);
+        // The streams that this run has not read keep their warning.
+        for (stream, end) in short.into_iter().filter_map(|(stream, _, end)| Some((stream, end?))) {
+            if is_settled {
+                raise(&mut self.earlier_runs, stream.clone(), end);
+            }
+        }
         std::mem::take(&mut self.is_reading) || is_settled
     }
 

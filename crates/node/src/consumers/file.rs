@@ -68,6 +68,7 @@ mod tests {
             is_unsettled: true,
             sent: [].into(),
             interrupted: false,
+            known_from: Default::default(),
             connected: false,
         }];
         let bytes = encode(consumers.clone(), None).into_bytes();

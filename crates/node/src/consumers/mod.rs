@@ -73,6 +73,10 @@ pub(crate) fn keep_records(shared: &Shared, out: &mut Output) {
     if let (Some(answers), Lane::Stream(stream)) = (shared.consumers.answers.get(), out.io.lane) {
         out.times.take().into_iter().for_each(|record| answers.keep_times(stream, &record));
         out.received.take().into_iter().for_each(|record| answers.keep_received(stream, record));
+        if let Some(end) = out.end_at_start.take() {
+            let name = lock(&shared.view).mesh.stream_name(stream).to_lowercase();
+            shared.consumers.note_end_at_start(name, end);
+        }
     }
 }
 
@@ -113,9 +117,10 @@ impl Consumers {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
     }
 
-    /// How long the node has run.
-    pub fn age(&self) -> std::time::Duration {
-        self.0.consumers.started.get().map(|&started| crate::now().since(started)).unwrap_or_default()
+    /// For how long the node has known all that it sent to this consumer.
+    pub fn age(&self, consumer: &Consumer) -> std::time::Duration {
+        let since = self.0.consumers.started.get().copied().map(|started| started.max(consumer.known_from));
+        since.map(|since| crate::now().since(since)).unwrap_or_default()
     }
 
     /// Whether the consumer has had a position in this stream, which is gone though nobody deleted it.

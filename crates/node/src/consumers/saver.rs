@@ -10,7 +10,7 @@ use std::{
 };
 
 use rankcast_topology::Role;
-use rankcast_wire::Time;
+use rankcast_wire::{Seq, Time};
 use tokio::sync::watch;
 
 use super::{
@@ -67,6 +67,10 @@ struct Saves {
 impl Store {
     pub(super) fn read<T>(&self, read: impl FnOnce(&Table) -> T) -> T {
         read(&lock(&self.state).table)
+    }
+
+    pub(super) fn note_end_at_start(&self, stream: String, end: Seq) {
+        lock(&self.state).table.note_end_at_start(stream, end);
     }
 
     pub(super) async fn sync(&self) -> Result<(), String> {

@@ -9,7 +9,7 @@ use std::{
 
 use rankcast_topology::DeploymentId;
 use rankcast_wire::{
-    History, Seq,
+    History, Seq, Time,
     taken::{Reading, Taken},
 };
 use serde::{Deserialize, Serialize};
@@ -102,12 +102,15 @@ pub struct Consumer {
     /// Whether a run may have had batches that it has not acknowledged.
     #[serde(default)]
     pub is_unsettled: bool,
-    /// Whether it was so when the node started, and no run has ended since.
+    /// Whether it was so when the node started, and no run has since ended beyond what that may have had.
     #[serde(skip)]
     pub interrupted: bool,
     /// The first number that no run can have had since the node started, by stream.
     #[serde(skip)]
     pub sent: BTreeMap<String, Seq>,
+    /// A consumer of this name may have been deleted as late as this, with the record of what it was sent.
+    #[serde(skip)]
+    pub known_from: Time,
     /// Whether a program holds it.
     #[serde(skip)]
     pub connected: bool,
@@ -172,6 +175,9 @@ pub(super) struct Table {
     version: u64,
     /// The positions that it has had, and that were not in its file.
     lost: Names,
+    last_deletion: Time,
+    /// By stream: a number from which no batch was sent before the node started.
+    ends_at_start: BTreeMap<String, Seq>,
 }
 
 #[derive(Default)]
@@ -189,6 +195,7 @@ struct Entry {
     /// The streams that it has acknowledged in.
     moved: BTreeSet<String>,
     exposure: Exposure,
+    known_from: Time,
     calls: BTreeMap<u64, Call>,
 }
 
@@ -234,6 +241,10 @@ impl Table {
         self.lost.contains(&(name.to_lowercase(), stream.to_lowercase()))
     }
 
+    pub fn note_end_at_start(&mut self, stream: String, end: Seq) {
+        self.ends_at_start.entry(stream).or_insert(end);
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -256,7 +267,7 @@ impl Table {
         }
         self.lost.retain(|(lost, _)| *lost != name);
         self.positions -= self.entries.remove(&name).map_or(0, |entry| entry.positions.len());
-        self.version += 1;
+        (self.version, self.last_deletion) = (self.version + 1, crate::now());
         Ok(())
     }
 
@@ -314,7 +325,10 @@ impl Table {
 
     /// The holder will hand nothing more to its application, which has `reached` these numbers.
     pub fn end(&mut self, name: &str, reached: HashMap<String, Seq>) {
-        self.version += u64::from(self.entries.get_mut(name).is_some_and(|it| it.exposure.end(reached)));
+        let Some(Entry { exposure, positions, .. }) = self.entries.get_mut(name) else { return };
+        let streams =
+            positions.iter().map(|(stream, it)| (stream, it.next, self.ends_at_start.get(stream).copied()));
+        self.version += u64::from(exposure.end(reached, streams));
     }
 
     /// What the consumer has been handed of a stream, if this call still holds it.
@@ -386,7 +400,8 @@ impl Table {
         if !self.entries.contains_key(&name) && self.entries.len() >= MAX_NAMES {
             return Err(Refusal::Full);
         }
-        let new = || Entry { owner: holder.owner.clone(), ..Entry::default() };
+        let new =
+            || Entry { owner: holder.owner.clone(), known_from: self.last_deletion, ..Entry::default() };
         let entry = self.entries.entry(name.clone()).or_insert_with(new);
         if entry.owner != holder.owner {
             return Err(Refusal::NotOwner { name, owner: entry.owner.clone() });
@@ -479,6 +494,7 @@ impl Entry {
             is_unsettled: self.exposure.is_unsettled(|stream| self.positions.get(stream).map(|it| it.next)),
             interrupted: self.exposure.was_interrupted(),
             sent: self.exposure.bounds(),
+            known_from: self.known_from,
             connected: !self.calls.is_empty() || self.presence.strong_count() > 0,
         }
     }

@@ -3,7 +3,7 @@
 use rankcast_history::{Commits, Courier, Desk, Marks, Post};
 use rankcast_receipts::{Forwarder, Log, Part, Responder, Sight, Tally};
 use rankcast_topology::StreamId;
-use rankcast_wire::{Identity, Outbox, Time, Topic, api::Request, earliest};
+use rankcast_wire::{Identity, Outbox, Seq, Time, Topic, api::Request, earliest};
 
 use super::{Keeper, Receiver, Relay, Source};
 use crate::{Input, Machine, Output};
@@ -24,6 +24,11 @@ pub trait Host: Machine + Sized {
     fn marks(_: &mut Self::Notes) -> Option<&mut Marks> {
         None
     }
+
+    /// See [`Output::end_at_start`].
+    fn end_at_start(&self) -> Option<Seq> {
+        None
+    }
 }
 
 type Parts<M> = (<M as Host>::Part, <M as Host>::Post, <M as Host>::Notes);
@@ -31,11 +36,12 @@ type Parts<M> = (<M as Host>::Part, <M as Host>::Post, <M as Host>::Notes);
 pub struct WithWayBack<M: Host> {
     machine: M,
     parts: Parts<M>,
+    has_told_end: bool,
 }
 
 impl<M: Host> WithWayBack<M> {
     pub fn new(machine: fn(&Identity, StreamId) -> M, me: &Identity, stream: StreamId) -> Self {
-        Self { machine: machine(me, stream), parts: M::parts(me, stream) }
+        Self { machine: machine(me, stream), parts: M::parts(me, stream), has_told_end: false }
     }
 
     /// Returns what is left of an input for the machine.
@@ -80,6 +86,8 @@ impl<M: Host> Machine for WithWayBack<M> {
         self.machine.pump(&mut self.parts, &mut out.io);
         out.received = self.parts.0.take_record(out.io.now);
         out.times = M::marks(&mut self.parts.2).and_then(Marks::take_record);
+        out.end_at_start =
+            self.machine.end_at_start().filter(|_| !std::mem::replace(&mut self.has_told_end, true));
     }
 
     fn deadline(&self) -> Option<Time> {
@@ -127,6 +135,10 @@ impl Host for Receiver {
         Some(marks)
     }
 
+    fn end_at_start(&self) -> Option<Seq> {
+        Some(self.order.end_at_start()).filter(|&end| end < Seq::MAX)
+    }
+
     fn pump(&mut self, (responder, desk, marks): &mut Parts<Self>, out: &mut Outbox) {
         let new = self
             .arrivals
@@ -136,7 +148,7 @@ impl Host for Receiver {
         new.filter(|_| desk.is_watched())
             .for_each(|(seqs, digits)| marks.push(seqs, digits, self.order.end_at_start(), out));
         let order = &mut self.order;
-        responder.follow(order.handed());
+        responder.follow(order.handed(), order.end_at_start());
         let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
         let missing = responder.pump(sight, out);
         if !missing.is_empty() {

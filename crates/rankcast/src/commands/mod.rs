@@ -32,6 +32,8 @@ use std::process::ExitCode;
 
 use tracing_subscriber::filter::Targets;
 
+pub use self::subscribe::sharing::Stderr;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write a small working deployment: keys, a signed topology and a folder for each node

@@ -24,6 +24,11 @@ fn kill_after(grid: &Grid, command: &str, batch: &str) {
     fs::remove_file(grid.path("held")).unwrap();
 }
 
+fn await_unsettled(grid: &Grid) {
+    let saved = || fs::read_to_string(grid.path("receiver-1/consumers")).unwrap_or_default();
+    eventually("the save", || saved().contains("\"is_unsettled\":true"));
+}
+
 #[test]
 fn a_start_warns_of_repeats_after_a_kill_and_not_after_an_orderly_end() {
     for command in [CONSUME, "subscribe receiver-1 --from oldest --position at --exec ./act"] {
@@ -133,8 +138,7 @@ fn a_short_run_after_a_crash_of_consumer_and_receiver_leaves_the_warning_for_the
     let mut grid = running();
     grid.publish("a b c");
     kill_after(&grid, CONSUME, "a");
-    let saved = || fs::read_to_string(grid.path("receiver-1/consumers")).unwrap_or_default();
-    eventually("the save", || saved().contains("\"is_unsettled\":true"));
+    await_unsettled(&grid);
     grid.kill("receiver-1");
     grid.start("receiver-1");
     grid.delivers("receiver-1", "a b c");
@@ -153,4 +157,71 @@ fn a_run_has_marked_its_lock_before_a_batch_comes_that_would_have_to_wait_for_th
     subscriber.wait();
     grid.publish("a");
     assert!(!warns(&grid, command));
+}
+
+#[test]
+fn a_run_at_a_receiver_that_is_cut_off_leaves_the_warning_for_the_next() {
+    let mut grid = running();
+    grid.publish("a");
+    kill_after(&grid, CONSUME, "a");
+    await_unsettled(&grid);
+    grid.kill("receiver-1 relay-1 relay-2");
+    grid.start("receiver-1");
+    let mut idle = spawn(&grid, CONSUME);
+    eventually("its state", || grid.read("notices").contains("north: silent"));
+    idle.signal(rustix::process::Signal::TERM);
+    idle.wait();
+    grid.start("relay-1 relay-2");
+    assert!(warns(&grid, CONSUME));
+    assert_eq!(acted(&grid), "a a");
+}
+
+#[test]
+fn a_run_in_another_stream_leaves_the_warning_for_the_stream_that_may_repeat() {
+    let mut grid = crate::outages::two_streams();
+    let publish = |source: u32| grid.pipe(&format!("publish source-{source} --timeout 50s"), b"a");
+    _ = [1, 2, 2].map(publish);
+    let [north, south] =
+        ["north", "south"].map(|it| format!("subscribe receiver-1 --consumer c --stream {it} --exec"));
+    grid.fails(&format!("{north} false"), "is not acknowledged");
+    await_unsettled(&grid);
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    grid.ok(&format!("{south} true --count 2"));
+    grid.pipe("publish source-2 --timeout 50s", b"b");
+    assert!(!warns(&grid, &format!("{south} true")));
+    assert!(warns(&grid, &format!("{north} true")));
+}
+
+#[test]
+fn a_short_run_after_a_crash_leaves_the_warning_beside_the_position_file() {
+    for output in ["--exec ./act", "--format lines"] {
+        let (grid, command) = (running(), "subscribe receiver-1 --from oldest --position at");
+        grid.publish("a");
+        grid.ok(&format!("{command} --count 1"));
+        let saved = grid.read("at");
+        grid.publish("b c d");
+        kill_after(&grid, &format!("{command} --exec ./act"), "d");
+        // The kill came before any further save.
+        grid.write("at", saved);
+        let warns = || {
+            let out = fs::File::options().create(true).append(true).open(grid.path("out")).unwrap();
+            let run = grid.command(&format!("{command} {output} --count 1")).stdout(out).output().unwrap();
+            String::from_utf8(run.stderr).unwrap().contains("so this start may repeat batches")
+        };
+        assert_eq!([(); 3].map(|()| warns()), [true; 3], "{output}");
+        grid.publish("e");
+        assert!(!warns() && !grid.path("at.crashed").exists(), "{output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_ran_before_its_consumer_was_deleted_is_not_reported_as_left_out() {
+    let grid = settled();
+    grid.publish("a");
+    grid.ok("subscribe receiver-1 --consumer breakers --exec true --count 1");
+    eventually("its deletion", || grid.run("consumers delete receiver-1 breakers", b"").status.success());
+    grid.ok("subscribe receiver-1 --consumer breakers --exec true --count 1 --max-age 1us");
+    let waited = confirmer(&grid).wait(1, &took().timeout(Duration::from_secs(2))).await;
+    assert!(matches!(waited, Err(Unconfirmed::Lacking { .. })), "{waited:?}");
 }

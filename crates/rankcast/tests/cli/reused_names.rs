@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Deletes receiver-2 from the topology's file.
-fn delete(grid: &Grid) {
+pub fn delete(grid: &Grid) {
     let text = grid.read("topology.toml");
     let tables = Vec::from_iter(text.split("\n[[").filter(|table| !table.contains("\"receiver-2\"")));
     grid.write("topology.toml", tables.join("\n[["));
@@ -21,7 +21,7 @@ fn apply(grid: &Grid) {
 }
 
 /// Makes receiver-1's machine receiver-2.
-fn pass_name(grid: &mut Grid) {
+pub fn pass_name(grid: &mut Grid) {
     grid.kill("receiver-1");
     for file in ["topology.toml", "receiver-1/node.toml"] {
         grid.write(file, grid.read(file).replace("\"receiver-1\"", "\"receiver-2\""));
@@ -86,4 +86,24 @@ async fn a_command_that_a_consumer_passed_over_is_not_confirmed_once_its_receive
     assert_eq!(confirmer(&grid).wait(3, &took(PATIENCE)).await, Ok(()));
     let waited = confirmer(&grid).wait(1, &took(Duration::from_secs(2))).await;
     assert!(matches!(waited, Err(Unconfirmed::Lacking { .. })), "{waited:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_position_from_under_another_name_confirms_no_batch_that_it_passed_over() {
+    let mut grid = Grid::running();
+    grid.kill("receiver-2");
+    grid.pipe("publish source-1 --standby standby-1 --timeout 50s --to receiver-2", b"passed");
+    grid.publish("a");
+    let read = "subscribe receiver-1 --from oldest --position at --count 1";
+    assert_eq!(grid.ok(read), "a");
+    delete(&grid);
+    pass_name(&mut grid);
+    grid.publish("b");
+    assert_eq!(grid.ok(read), "b");
+    let has = |timeout| Wait::of(["receiver-2"]).timeout(timeout);
+    assert_eq!(confirmer(&grid).wait(3, &has(PATIENCE)).await, Ok(()));
+    let waited = confirmer(&grid).wait(1, &has(Duration::from_secs(2))).await;
+    assert!(matches!(waited, Err(Unconfirmed::Lacking { .. })), "{waited:?}");
+    assert_eq!(grid.ok("subscribe receiver-1 --from oldest --count 2 --format lines"), "passed\na\n");
+    assert_eq!(confirmer(&grid).wait(1, &has(PATIENCE)).await, Ok(()));
 }

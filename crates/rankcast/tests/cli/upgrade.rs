@@ -467,6 +467,28 @@ fn from_0_5_the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahe
     assert_eq!(crate::consumers::acted(&grid), "a b", "known bug: it runs an expired command");
 }
 
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: it waits by name")]
+fn from_0_5_the_releases_wait_is_not_confirmed_by_another_receiver_that_takes_the_name() {
+    let mut grid = Grid::running_with_manual_failover();
+    grid.kill("receiver-2");
+    grid.write("command", "a");
+    let today = mem::replace(&mut grid.binary, released());
+    let mut old = grid.spawn("publish source-1 --wait receiver-2 --timeout 120s command");
+    grid.binary = today;
+    old.prints("1");
+    // It asks again only once the name has passed.
+    old.signal(Signal::STOP);
+    grid.kill("source-1");
+    grid.start("source-1");
+    grid.publish("b");
+    crate::reused_names::delete(&grid);
+    crate::reused_names::pass_name(&mut grid);
+    old.signal(Signal::CONT);
+    assert!(!old.wait().success(), "known bug: it waits by name");
+}
+
 /// `log restart` refuses an order through a source by this list, if a keeper on it would be left out.
 #[test]
 #[ignore = "needs a release's binary"]

@@ -2,12 +2,13 @@
 
 import os
 import re
+import signal
 import stat
 import time
 import tomllib
 from pathlib import Path
 
-from grid import LOG, PATIENCE_S, RANKCAST, eventually, read_only, sh, within
+from grid import LOG, PATIENCE_S, RANKCAST, eventually, known_bug, read_only, sh, within
 
 
 def segments(grid, keeper):
@@ -175,6 +176,23 @@ def test_a_position_is_saved_though_the_folder_has_been_taken_away(grid):
     process.terminate()
     assert process.wait() == 0
     assert (grid / "at").read_text().endswith("/2\n")
+
+
+def test_a_subscriber_that_wakes_at_a_shared_file_ends_no_half_line(grid):
+    grid.init()
+    grid.start()
+    grid.publish("pause")
+    subscribe = ("subscribe", "receiver-1", "--from=oldest", "--position=at", "--format=lines", "--count=1")
+    paused = os.environ | {"LD_PRELOAD": str(compiled(grid, "pause_a_write.c"))}
+    with (grid / "out").open("ab", buffering=0) as out:
+        process = grid.process([RANKCAST, *subscribe], env=paused, stdout=out)
+        eventually("its pause", lambda: "(stopped)" in Path(f"/proc/{process.pid}/status").read_text())
+        # Another has passed over its turn, and was killed in a write.
+        out.write(b"half")
+    process.send_signal(signal.SIGCONT)
+    assert process.wait() == 0
+    with known_bug("its line is joined to the half"):
+        assert (grid / "out").read_text() == "pause\n"
 
 
 def test_two_subscribers_leave_each_others_drafts_alone(grid):

@@ -83,7 +83,7 @@ impl Responder {
             Default::default();
         Self {
             me: me.clone(),
-            readers: Readers::default(),
+            readers: Readers::new(me.mesh.replaced_in(me.node)),
             recorded: Default::default(),
             stream,
             queries,
@@ -108,8 +108,9 @@ impl Responder {
         self.received.first_missing(log.oldest, log)
     }
 
-    /// Takes the subscriptions as they stand. No receipt goes beyond the foremost.
-    pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>) {
+    /// Takes the subscriptions as they stand, and the log's end as the node started. No receipt goes beyond the foremost.
+    pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>, end_at_start: Seq) {
+        self.readers.had_name_from(end_at_start);
         let has_changed = self.readers.follow(handed, self.received.end());
         self.is_stirred |= has_changed;
         self.recorded.1 |= has_changed;

@@ -12,8 +12,8 @@ const MAX_RUNS: usize = 1024;
 
 /// A subscription, the numbers that it has been handed, whether it resumed at a position, and the numbers that came as gaps.
 pub type Handed<'a> = (Ticket, Range<Seq>, bool, &'a RangeSet<Seq>);
-/// What has been read, and what has come only as a gap.
-pub(super) type Record = [Vec<Range<Seq>>; 2];
+/// What has been read, what has come only as a gap, and [`Readers::renamed`].
+pub(super) type Record = ([Vec<Range<Seq>>; 2], (u64, Seq));
 
 #[derive(Default)]
 pub(super) struct Readers {
@@ -28,6 +28,9 @@ pub(super) struct Readers {
     gapped: RangeSet<Seq>,
     /// What none has read, and one has joined past. It counts again once there is no subscriber.
     joined_past: RangeSet<Seq>,
+    /// If this receiver has taken another's name: in which version, and a number from which it has had that name.
+    /// A position may have passed earlier batches over, as they were not for the name that it had then.
+    renamed: (u64, Seq),
 }
 
 #[derive(Default)]
@@ -39,6 +42,15 @@ struct Reader {
 }
 
 impl Readers {
+    /// For a receiver that took another's name in this version, or 0.
+    pub fn new(replaced_in: u64) -> Self {
+        Self { renamed: (replaced_in, if replaced_in == 0 { 0 } else { Seq::MAX }), ..Self::default() }
+    }
+
+    pub fn had_name_from(&mut self, seq: Seq) {
+        self.renamed.1 = self.renamed.1.min(seq);
+    }
+
     /// Takes a [`Read`](rankcast_wire::api::Request::Read).
     pub fn set(&mut self, ticket: Ticket, next: Option<Seq>) {
         match next {
@@ -59,6 +71,7 @@ impl Readers {
             }
             let entered = std::mem::replace(&mut reader.entered, reached);
             if entered == 0 && is_resumed {
+                skip(&mut self.gapped, &self.read, 0..seqs.start.min(self.renamed.1));
                 let end = self.read.last().map_or(0, |last| last.end);
                 self.read.extend(some(end..seqs.start));
             } else if entered == 0 {
@@ -102,10 +115,13 @@ impl Readers {
     }
 
     pub fn record(&self) -> Record {
-        [&self.read, &self.gapped].map(|set| set.iter().cloned().collect())
+        ([&self.read, &self.gapped].map(|set| set.iter().cloned().collect()), self.renamed)
     }
 
-    pub fn restore(&mut self, [read, gapped]: Record) {
+    pub fn restore(&mut self, ([read, gapped], (replaced_in, from)): Record) {
+        if replaced_in == self.renamed.0 {
+            self.had_name_from(from);
+        }
         gapped.into_iter().for_each(|gap| skip(&mut self.gapped, &self.read, gap));
         self.read.extend(read.into_iter().filter_map(some));
     }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::{
     format::Format,
@@ -19,32 +20,50 @@ use super::{
 
 /// The first line of a note.
 const NOTE_BYTES: u64 = 69;
+/// Names the last subscriber to join the file or keep others out. Any other's repair would cut off what that has written.
+const WRITER: &str = "user.rankcast.writer";
 
 pub struct Note {
     file: File,
-    /// Names this boot of the machine. What was not synced holds only within it.
+    /// What was not synced holds only within this boot.
     boot: String,
     /// Whether the disk shows that the output has a batch of several lines.
     has_long_batches: AtomicBool,
     /// A repair of such a batch goes back to the noted length, which must be past what other subscribers wrote.
     shared_up_to: AtomicU64,
-    pub sharing: Sharing,
+    pub sharing: &'static Sharing,
 }
 
 impl Note {
     pub fn new(file: File) -> Self {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into();
-        Self { file, boot, has_long_batches: false.into(), shared_up_to: 0.into(), sharing: Sharing::new() }
+        let (boot, sharing) = (boot_id(), Sharing::of_output());
+        Self { file, boot, has_long_batches: false.into(), shared_up_to: 0.into(), sharing }
     }
 
     /// Begins a run, with the output whole.
     pub fn begin(&self, file: &File, format: Format) -> Result<()> {
         self.sharing.join(file, has_lines(format), || {
-            self.repair(file)?;
-            self.sharing.cut_half_line(file)?;
+            if self.is_signed(file)?.unwrap_or(true) {
+                self.repair(file)?;
+            }
+            if self.sign(file)? {
+                file.sync_all()?;
+            }
             self.file.set_len(NOTE_BYTES)?;
             self.write(file, format, file.metadata()?.len())
         })
+    }
+
+    /// Whether this is the subscriber that the file names, if it names any.
+    fn is_signed(&self, file: &File) -> io::Result<Option<bool>> {
+        let (own, mut name) = (identity(&self.file)?, [0; NOTE_BYTES as usize]);
+        Ok(fgetxattr(file, WRITER, &mut name).ok().map(|len| name[..len] == *own.as_bytes()))
+    }
+
+    /// Makes the file name this subscriber. Returns whether that has changed it.
+    fn sign(&self, file: &File) -> io::Result<bool> {
+        Ok(self.is_signed(file)? != Some(true)
+            && fsetxattr(file, WRITER, identity(&self.file)?.as_bytes(), XattrFlags::empty()).is_ok())
     }
 
     /// Cuts off what a run that crashed left of its last batch. Only lines show where a batch ends, and can lie among
@@ -90,6 +109,9 @@ impl Note {
             self.sharing.reader()?.sync_data()?;
             self.shared_up_to.store(start, SeqCst);
             self.write(file, Format::Lines, start)?;
+            if self.sign(file)? {
+                self.sharing.reader()?.sync_all()?;
+            }
         }
         let line = format!("{start:20} {:20} {}\n", start + bytes.len() as u64, self.boot);
         self.file.write_all_at(line.as_bytes(), NOTE_BYTES)?;
@@ -112,6 +134,11 @@ pub fn take_back(mut file: &File, bytes: u64) -> io::Result<u64> {
 /// The next run may inherit the offset, so that moves too.
 pub fn cut(mut file: &File, len: u64) -> io::Result<u64> {
     file.set_len(len).and_then(|()| file.seek(SeekFrom::End(0)))
+}
+
+/// Names this boot of the machine.
+pub fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into()
 }
 
 /// A device's number may change at a boot, and an inode's is used again.

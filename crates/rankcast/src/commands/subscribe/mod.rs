@@ -7,8 +7,9 @@ mod folder;
 mod format;
 mod position_file;
 mod pump;
+mod repeats;
 mod run_lock;
-mod sharing;
+pub mod sharing;
 mod sink;
 mod socket;
 mod stdout;
@@ -26,6 +27,7 @@ use self::{
     format::Format,
     position_file::{PositionFile, key},
     pump::Pump,
+    repeats::Repeats,
     sink::{Shared, Sink},
     stdout::Stdout,
 };
@@ -123,10 +125,11 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(has_headers || !args.headers, "--headers needs --out or --format json");
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let file = args.position.as_deref().map(PositionFile::open).transpose()?;
+    let mut repeats = file.as_ref().and_then(Repeats::open);
     let sink = open_sink(&args, file.as_ref())?;
     // Standard error may go to the output, where an earlier line would have ended half a batch before its repair.
     if file.as_ref().is_some_and(|file| file.may_repeat) {
-        tracing::warn!("the last run may have written more than it saved, so this start may repeat batches");
+        repeats.iter_mut().for_each(Repeats::warn);
     }
     let stop = stop::signal(|| "stopped while the output was busy: the next start may repeat some".into())?;
     let shared = Arc::new(Shared { stopped: rankcast_service::stop_flag()?, ..Shared::default() });
@@ -148,7 +151,7 @@ pub fn run(args: Args) -> Result<()> {
         });
         let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers).passed(true);
         let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
-        Pump::new(&args, subscriber, sink, file, shared).run(stop).await
+        Pump::new(&args, subscriber, sink, file, repeats, shared).run(stop).await
     })
 }
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, Write},
     sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
@@ -13,10 +12,11 @@ use tokio::{task::JoinSet, time};
 
 use super::{
     Args,
-    format::{self, Format},
+    format::Format,
     position_file::PositionFile,
+    repeats::Repeats,
     run_lock,
-    sink::{Record, Shared, Sink},
+    sink::{self, Record, Shared, Sink},
     watcher,
 };
 
@@ -36,6 +36,7 @@ pub struct Pump<'a> {
     subscriber: Subscriber,
     sink: Arc<dyn Sink>,
     file: Option<PositionFile>,
+    repeats: Option<Repeats>,
     shared: Arc<Shared>,
     /// The records that wait for the sink, and their size.
     group: (Vec<Record>, usize),
@@ -55,10 +56,24 @@ impl<'a> Pump<'a> {
         subscriber: Subscriber,
         sink: Arc<dyn Sink>,
         file: Option<PositionFile>,
+        repeats: Option<Repeats>,
         shared: Arc<Shared>,
     ) -> Self {
         let (group, records, ahead, writing, saving, must_save) = Default::default();
-        Self { args, subscriber, sink, file, shared, group, records, ahead, writing, saving, must_save }
+        Self {
+            args,
+            subscriber,
+            sink,
+            file,
+            repeats,
+            shared,
+            group,
+            records,
+            ahead,
+            writing,
+            saving,
+            must_save,
+        }
     }
 
     /// Runs until `stop`, a failure or the count's end. However it ends, it saves what has been acknowledged.
@@ -111,6 +126,7 @@ impl<'a> Pump<'a> {
                 );
             }
         }
+        self.repeats.iter().filter(|_| self.file.is_some() && self.ahead.is_empty()).for_each(Repeats::end);
         Ok(())
     }
 
@@ -173,8 +189,14 @@ impl<'a> Pump<'a> {
         let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_));
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
         let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
+        let (as_of, mut fresh_until) = (self.subscriber.as_of(), None);
         if let Kind::Batch(batch) = &event.kind {
             batch.set_taken(is_wanted);
+            self.repeats.iter_mut().for_each(|repeats| repeats.note(&event.stream, batch, as_of));
+            let limit =
+                batch.valid_for.into_iter().chain(self.args.max_age).min().filter(|_| !self.args.stale);
+            fresh_until =
+                limit.zip(batch.age).map(|(limit, age)| as_of.saturating_add(limit.saturating_sub(age)));
         }
         // A crash before the first save would let `--from now` skip all until the restart.
         if let (Kind::Begin(position), Some(file)) = (&event.kind, &mut self.file) {
@@ -183,15 +205,11 @@ impl<'a> Pump<'a> {
         }
         if is_wanted || self.args.format == Format::Json {
             let replier = self.subscriber.consumer().filter(|_| self.args.reply).cloned();
-            let record = Record { event, as_of: self.subscriber.as_of(), replier };
+            let record = Record { event, as_of, fresh_until, replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
         } else if !matches!(event.kind, Kind::Passed(_)) {
-            // Nobody need be reading notices, but a gap or a silence must not pass untold otherwise.
-            match writeln!(anstream::stderr(), "{}: {}", event.stream, format::notice(&event.kind)) {
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
-                told => told.context("cannot write to standard error")?,
-            }
+            sink::tell(&event)?;
         }
         self.ahead.extend(after.map(|position| (self.records, position)));
         Ok(())

@@ -1,6 +1,7 @@
 //! What the outputs have in common.
 
 use std::{
+    io::{self, Write},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -8,13 +9,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rankcast_client::{Consumer, Event, Kind};
+
+use super::{format, sharing::Stderr};
 
 /// A batch, or under `--format json` any event, and when its age held.
 pub struct Record {
     pub event: Event,
     pub as_of: Duration,
+    /// When it turns stale on the same clock, unless stale batches are wanted too.
+    pub fresh_until: Option<Duration>,
     /// Who answers it, if anyone.
     pub replier: Option<Consumer>,
 }
@@ -23,6 +28,14 @@ impl Record {
     /// About how much of a reader's work it is.
     pub fn size(&self) -> usize {
         1 + if let Kind::Batch(batch) = &self.event.kind { batch.payload.len() } else { 0 }
+    }
+}
+
+/// Tells of an event that is not written. Nobody need be reading, but a gap or a silence must not pass untold otherwise.
+pub fn tell(Event { stream, kind }: &Event) -> Result<()> {
+    match Stderr.write_all(format!("{stream}: {}\n", format::notice(kind)).as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        told => told.context("cannot write to standard error"),
     }
 }
 

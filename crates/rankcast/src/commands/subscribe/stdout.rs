@@ -17,13 +17,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use rankcast_client::clock;
 use rustix::{event::PollFlags, pipe};
 
 use super::{
     ancestors,
     append::{self, Note},
     format::Format,
-    sink::{Record, Shared, Sink},
+    sink::{self, Record, Shared, Sink},
     socket::Socket,
 };
 use crate::blocking::{Blocking, events};
@@ -122,6 +123,17 @@ impl Stdout {
         Ok(())
     }
 
+    /// If the file has been emptied in place, the length that is noted ends no record.
+    fn note_rotation(&self) -> Result<()> {
+        let Some(note) = &self.note else { return Ok(()) };
+        let len = self.file.metadata()?.len();
+        if len < self.whole.fetch_min(len, SeqCst) {
+            note.write(&self.file, self.format, len)
+        } else {
+            Ok(())
+        }
+    }
+
     fn has_room(&self, len: usize) -> Result<bool> {
         if !self.kind.is_fifo() {
             return Ok(!events(&self.file, PollFlags::OUT)?.is_empty());
@@ -160,13 +172,20 @@ impl Sink for Stdout {
     fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
         let size = records.iter().map(Record::size).sum::<usize>();
         let (began, mut bytes, mut ends) = (Instant::now(), Vec::with_capacity(size), Vec::new());
-        // Those before a bad one are still written.
-        let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
-        let encoded = records.iter().try_for_each(encode);
         let turn = self.note.as_ref().map(|note| note.sharing.turn(&self.file)).transpose()?;
+        self.note_rotation()?;
+        // Those may have taken long. A reader of JSON works ages out for itself.
+        let now = (self.note.is_some() && self.format != Format::Json).then(clock::boot_time);
+        let is_stale = |record: &&Record| record.fresh_until.is_some_and(|until| Some(until) < now);
+        // Those before a bad one are still written.
+        let encoded = records.iter().try_for_each(|record| {
+            let encoded = if is_stale(&record) { Ok(()) } else { self.format.encode(record, &mut bytes) };
+            encoded.map(|()| ends.push(bytes.len()))
+        });
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
         self.write_runs(&bytes, &ends, shared)?;
         drop(turn);
+        records[..ends.len()].iter().filter(is_stale).try_for_each(|record| sink::tell(&record.event))?;
         self.wait_until(|| {
             let unread = self.unread()?;
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
@@ -188,7 +207,7 @@ impl Sink for Stdout {
     fn sync(&self) -> Result<()> {
         let (Some(note), whole) = (&self.note, self.whole.load(SeqCst)) else { return Ok(()) };
         self.file.sync_data().inspect_err(|_| self.may_be_torn.store(true, SeqCst))?;
-        note.write(&self.file, self.format, whole)
+        note.write(&self.file, self.format, whole.min(self.whole.load(SeqCst)))
     }
 
     fn has_lost_reader(&self) -> bool {
