@@ -37,6 +37,8 @@ pub struct Stock {
     away: RangeSet<Seq>,
     /// See [`Holdings::served_from`]. This is the lowest of a majority's words.
     served_from: Seq,
+    /// How far it seems to have let batches go before its start, while no peer in reach holds them.
+    guessed_floor: Option<Seq>,
     started: Time,
     /// Its topology's era, and since when it has had that.
     era: Option<(u16, Time)>,
@@ -68,6 +70,7 @@ impl Stock {
             lost: RangeSet::new(),
             away: RangeSet::new(),
             served_from: 0,
+            guessed_floor: None,
             era: None,
             started: now,
         }
@@ -123,6 +126,11 @@ impl Replica {
         lacks
     }
 
+    /// The floor by which it and its peers judge what an absent one would keep.
+    pub fn told_floor(&self) -> Seq {
+        self.retention.floor.max(self.stock.guessed_floor.unwrap_or(0))
+    }
+
     pub fn heard_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(move |(_, peer)| now.since(peer.heard) < SILENCE).map(|(&node, _)| node)
     }
@@ -136,12 +144,13 @@ impl Replica {
         let misses = Vec::from_iter(group.peers().filter(|&peer| now.since(last_heard(peer)) >= ABSENCE));
 
         // A start puts the floor back to `oldest`. Nobody may wait for what it seems to have room for only since then.
-        if let Some(run) =
-            lacks.get(&floor).filter(|_| !misses.is_empty() && self.store.bytes() >= room - room / 4)
-            && !self.heard_peers(now).any(|peer| self.stock.held_by(peer, 0).overlaps(run))
-        {
-            self.retention.floor = run.end;
-        }
+        // It may as well have been copying those. So nothing expires on this guess unless the log is in fact full.
+        self.stock.guessed_floor = lacks
+            .get(&floor)
+            .filter(|_| !misses.is_empty() && self.store.bytes() >= room - room / 4)
+            .filter(|run| !self.heard_peers(now).any(|peer| self.stock.held_by(peer, 0).overlaps(run)))
+            .map(|run| run.end.min(self.retention.due));
+        let room = self.stock.guessed_floor.map_or(room, |_| room.min(self.store.bytes()));
         let floors = self.floors(room, now);
         let mut awaits = RangeSet::new();
         // An order gives up the keepers that have not been heard since.
@@ -223,7 +232,7 @@ impl Replica {
         let active = self.peers.iter().filter(|&(&node, peer)| self.is_active(node, peer, now));
         let said = active.filter_map(|(node, _)| self.stock.peers.get(node));
         let theirs = said.map(|(floor, holdings)| (*floor, holdings.as_ref().map_or(0, |it| it.room)));
-        theirs.chain([(self.retention.floor, room)]).collect()
+        theirs.chain([(self.told_floor(), room)]).collect()
     }
 
     /// The batches for which a peer that is heard is relied on.

@@ -137,7 +137,7 @@ impl Replica {
             state: Some(self.told()),
             news: self.news(&[group.me, peer], group, out.now),
             cannot_serve: !self.serves(group, out.now),
-            floor: self.retention.floor,
+            floor: self.told_floor(),
             bequest: self.store.bequest().cloned(),
             holdings: self.stock.own.clone().map(|own| Holdings { wants, ..own }.into()),
         };

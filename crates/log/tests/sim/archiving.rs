@@ -732,6 +732,37 @@ fn what_an_absent_keeper_alone_holds_is_kept_though_its_disk_is_only_half_as_lar
     check_holder_returns_with_all(world);
 }
 
+#[test]
+fn what_an_absent_keeper_alone_holds_is_kept_though_the_others_equal_disks_are_nearly_refilled() {
+    let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(12_000_000));
+    for request in 1..=190 {
+        let publish = Publish { payload: vec![7; 40_000].into(), ..publish("large", request) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        world.run(ms(200));
+    }
+    world.run(2 * RETENTION);
+    for host in [KEEPER, KEEPER + 1] {
+        world.wipe(host);
+        world.hosts[host].disk.capacity = Some(12_000_000);
+        world.start(host);
+        assert!((0..1000).any(|_| {
+            load.run(20, world);
+            world.keeper(host).is_some_and(|keeper| keeper.counts())
+        }));
+    }
+    assert!((0..8000).any(|_| {
+        world.run(ms(5));
+        world.hosts[KEEPER].disk.used() > 6_800_000
+    }));
+    world.cut_power(KEEPER + 2);
+    world.run(ms(15_000));
+    assert!([KEEPER, KEEPER + 1].into_iter().all(|host| !Survivor::of(world, host).serves(1)));
+    check_holder_returns_with_all(world);
+    world.run(ms(15_000));
+    assert!(KEEPERS.into_iter().all(|host| Survivor::of(world, host).serves(1)));
+}
+
 /// Flips a bit of the checkpoint in the segment that `pick` chooses from a stopped keeper's, given their count.
 fn damage_checkpoint(world: &mut World, host: usize, byte: usize, pick: impl FnOnce(usize) -> usize) {
     let mut apply = |op| world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap();
