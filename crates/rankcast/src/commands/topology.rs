@@ -79,6 +79,8 @@ pub fn run(args: Args) -> Result<()> {
                     mesh.version,
                     desk.folder.join(folder::TOPOLOGY).display()
                 );
+            } else if let Some(signed) = desk.unsaved() {
+                desk.save(signed)?;
             }
             Ok(())
         }

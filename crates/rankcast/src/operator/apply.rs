@@ -184,7 +184,10 @@ impl<'a> Session<'a> {
         }
         let deadline = deadline.max(Instant::now() + RECENT);
         self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await?;
-        self.check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next)).await
+        self.check_nodes_until(deadline, |nodes| {
+            shutting_out::check_committed(nodes, &via.node, &before, next)
+        })
+        .await
     }
 
     async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {

@@ -166,6 +166,12 @@ impl Desk {
         Ok((last <= signed.version || self.history.agrees_with(signed)? == Some(true)).then_some(signed))
     }
 
+    /// The last signed version, if the command that signed it was interrupted before it had added it to the history.
+    pub fn unsaved(&self) -> Option<&Mesh> {
+        let last = self.last_in_history().ok().flatten();
+        self.signed.as_ref().filter(|signed| last.is_some_and(|last| last.version < signed.version))
+    }
+
     /// Signs the file as the next version, and one that can follow the `other` side of a fork too.
     pub fn sign(&self, key: Option<&Path>, other: Option<&Mesh>) -> Result<Mesh> {
         let key = key.map_or_else(|| self.folder.join(KEY), Path::to_owned);
@@ -233,13 +239,15 @@ impl Desk {
     /// Keeps a signed version beside the file, and in the history with the one that it was made from. A node's folder
     /// beside the file gets it too, if that has no topology yet, or one that has been abandoned.
     pub fn save(&self, mesh: &Mesh) -> Result<()> {
-        self.signed.iter().chain([mesh]).try_for_each(|version| self.history.keep(version))?;
+        self.signed.iter().try_for_each(|version| self.history.keep(version))?;
         let nodes = mesh.nodes.values().map(|node| self.folder.join(&node.name));
         let new =
             nodes.filter(|node| node.join(folder::KEY).exists() && !node.join(folder::TOPOLOGY).exists());
         let new = Vec::from_iter(new.chain(self.folders_with_abandoned(mesh)));
         let write = |to: &PathBuf| Ok(folder::write_topology(&to.join(folder::TOPOLOGY), mesh)?);
+        // In the other order, an interruption would leave what a restored old copy of this file does.
         write(&self.folder)?;
+        self.history.keep(mesh)?;
         let (own, sharing) = new.split_at(if new.len() > MOST_COPIES { 1 } else { new.len() });
         write_each(own, write)?;
         // A node replaces the file by renaming another over it, which leaves the other folders as they are.

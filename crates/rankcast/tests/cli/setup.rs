@@ -220,6 +220,21 @@ fn a_version_number_is_never_signed_twice() {
 }
 
 #[test]
+fn a_signing_that_is_cut_short_at_either_file_can_be_repeated() {
+    for draft in [".topology.signed.new", "history/.topology-2.signed.new"] {
+        let grid = Grid::new();
+        grid.edit("topology.toml", "rate = 2000", "rate = 1000");
+        fs::create_dir(grid.path(draft)).unwrap();
+        grid.fails("topology sign", "Is a directory");
+        fs::remove_dir(grid.path(draft)).unwrap();
+        grid.ok("topology sign");
+        let [signed, kept] =
+            ["topology.signed", "history/topology-2.signed"].map(|it| fs::read(grid.path(it)).unwrap());
+        assert!(signed == kept);
+    }
+}
+
+#[test]
 fn a_topology_is_checked_before_it_is_signed() {
     let grid = Grid::new();
     assert!(grid.ok("topology sign").contains("signed, as version 1"));
