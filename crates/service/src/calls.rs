@@ -99,6 +99,7 @@ impl Rankcast for Calls {
             rates: carried.clone().map(|(_, stream)| stream.rate).collect(),
             streams: carried.map(|(_, stream)| stream.name.clone()).collect(),
             topology_version: mesh.version,
+            all_streams: mesh.streams.values().map(|stream| stream.name.clone()).collect(),
         }))
     }
 

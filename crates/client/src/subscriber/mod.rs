@@ -59,11 +59,16 @@ impl Subscriber {
     /// Adds streams that its receivers may not take. They have a call of their own, and are silent while that is refused.
     #[must_use]
     pub fn also(mut self, starts: impl IntoIterator<Item = Start>) -> Self {
+        self.add(starts);
+        self
+    }
+
+    /// Like [`also`](Self::also), while it reads.
+    pub fn add(&mut self, starts: impl IntoIterator<Item = Start>) {
         let first = self.readings.iter().map(|reading| reading.cursors.len()).sum();
         for (place, start) in (first..).zip(starts) {
             self.readings.push(self.readings[0].optional(Cursor::new(place, start)));
         }
-        self
     }
 
     /// Sets whether batches come with their signed headers.

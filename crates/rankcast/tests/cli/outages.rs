@@ -12,6 +12,7 @@ use std::{
 use futures_util::FutureExt;
 use rankcast_client::{Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
 use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
+use rustix::process::Signal;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{UnixListener, UnixStream},
@@ -19,7 +20,7 @@ use tokio::{
 };
 
 use crate::{
-    grid::{Grid, PATIENCE, noise},
+    grid::{Grid, PATIENCE, Running, eventually, noise},
     silence::next,
 };
 
@@ -175,6 +176,33 @@ async fn an_added_stream_that_is_refused_is_silent_and_the_other_goes_on() {
     while timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap().stream != "south" {}
     send(&grid, "source-1", "first");
     assert_eq!(up_to_batch(&mut subscriber).await.last().unwrap(), "first");
+}
+
+#[test]
+fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from_its_start() {
+    let grid = two_streams();
+    let publish = |word: &str| grid.pipe("publish source-2 --timeout 50s", word.as_bytes());
+    let takes = "takes = [\"north\"]\n";
+    grid.edit("topology.toml", "name = \"receiver-1\"\n", &format!("name = \"receiver-1\"\n{takes}"));
+    grid.ok(APPLY);
+    publish("old ");
+    grid.write("ran", "");
+    let mut command = grid.command("subscribe receiver-1 --consumer c --from now --exec cat>>ran");
+    let consumer =
+        Running(command.stderr(std::fs::File::create(grid.path("notices")).unwrap()).spawn().unwrap());
+    eventually("its beginning", || grid.read("notices").contains("north: begins at"));
+    grid.edit("topology.toml", takes, "");
+    grid.ok(APPLY);
+    eventually("the second stream", || grid.read("notices").contains("south: begins at"));
+    publish("taken ");
+    eventually("its batch", || grid.read("ran") == "taken ");
+    // It hears of the third only after that has a batch.
+    consumer.signal(Signal::STOP);
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok(APPLY);
+    publish("new");
+    consumer.signal(Signal::CONT);
+    eventually("the third stream's batch", || grid.read("ran") == "taken new");
 }
 
 #[tokio::test]

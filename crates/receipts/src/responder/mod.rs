@@ -1,5 +1,6 @@
 //! A receiver's part.
 
+mod due;
 mod readers;
 mod received;
 mod replies;

@@ -1,7 +1,7 @@
 //! The replies that a receiver holds. No writer's word lets one go, as that writer may die with it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
@@ -12,7 +12,10 @@ use rankcast_wire::{
     receipt::{HELD_REPLY_BYTES, MAX_REPLIERS, Reply},
 };
 
-use super::retry::{Losses, Patience, Remedy};
+use super::{
+    due::Due,
+    retry::{Losses, Patience, Remedy},
+};
 
 /// The runs of numbers whose replies have made way. Past this the lowest two are joined.
 const MAX_DROPPED: usize = 4096;
@@ -36,7 +39,7 @@ pub(super) struct Replies {
     dropped: RangeSet<Seq>,
     /// The standing query's [`replies_from`](crate::message::Query::replies_from).
     wanted_from: Option<Seq>,
-    due: BTreeSet<Seq>,
+    due: Due,
 }
 
 impl Replies {
@@ -63,19 +66,22 @@ impl Replies {
             return Answer::Replied { is_new: false, refusal };
         }
         self.bytes += reply.weight();
-        self.due.extend(self.wanted_from.filter(|&from| from <= reply.seq).map(|_| reply.seq));
+        let is_wanted = self.wanted_from.is_some_and(|from| from <= reply.seq);
         let held = self.held.entry(reply.seq).or_default();
         self.order.extend(held.replies.is_empty().then_some(reply.seq));
         held.sent = None;
         held.replies.reserve_exact(1);
         held.replies.push(reply);
+        if is_wanted {
+            self.due.insert(&held.replies);
+        }
         Answer::Replied { is_new: true, refusal }
     }
 
     /// Drops the oldest, and fails if one has yet to be sent.
     fn make_room(&mut self, bytes: usize) -> Option<()> {
         while self.bytes + bytes > HELD_REPLY_BYTES {
-            let oldest = self.order.pop_front_if(|oldest| !self.due.contains(oldest))?;
+            let oldest = self.order.pop_front_if(|oldest| !self.due.contains(*oldest))?;
             self.bytes -= self.held.remove(&oldest)?.replies.iter().map(Reply::weight).sum::<usize>();
             self.dropped.extend(oldest.checked_add(1).map(|next| oldest..next));
             let first = self.dropped.first().filter(|_| self.dropped.len() > MAX_DROPPED);
@@ -90,11 +96,10 @@ impl Replies {
         let [old, new] =
             [std::mem::replace(&mut self.wanted_from, from), from].map(|it| it.unwrap_or(Seq::MAX));
         if new < old {
-            self.due.extend(
-                self.held.range(new..old).filter(|(_, held)| held.sent.is_none()).map(|(&seq, _)| seq),
-            );
+            let unsent = self.held.range(new..old).filter(|(_, held)| held.sent.is_none());
+            unsent.for_each(|(_, held)| self.due.insert(&held.replies));
         } else if new > old {
-            self.due = self.due.split_off(&new);
+            self.due.remove_below(new);
         }
     }
 
@@ -108,9 +113,11 @@ impl Replies {
     pub fn reminded(&mut self, seqs: &Range<Seq>, patience: Patience, now: Time) -> Vec<Reply> {
         let mut hidden = Vec::new();
         for (&seq, held) in self.held.range_mut(seqs.start..seqs.end.max(seqs.start)) {
-            let sent = held.sent.filter(|_| !self.due.contains(&seq));
+            let sent = held.sent.filter(|_| !self.due.contains(seq));
             let remedy = sent.map_or(Remedy::Wait, |sent| held.losses.reminded(sent, patience, now));
-            self.due.extend((remedy >= Remedy::Repeat).then_some(seq));
+            if remedy >= Remedy::Repeat {
+                self.due.insert(&held.replies);
+            }
             hidden.extend(held.replies.iter().filter(|_| remedy == Remedy::Appeal).cloned());
         }
         hidden
@@ -123,9 +130,13 @@ impl Replies {
     /// The next that are due, until they weigh `enough`, and whether any is a repeat.
     pub fn take_due(&mut self, enough: usize, now: Time) -> (Vec<Reply>, bool) {
         let (mut replies, mut bytes, mut repeats) = (Vec::new(), 0, false);
+        if enough > 0 {
+            self.due.begin_letter();
+        }
         while bytes < enough
-            && let Some(held) = self.due.pop_first().and_then(|seq| self.held.get_mut(&seq))
+            && let Some(held) = self.due.first().and_then(|seq| self.held.get_mut(&seq))
         {
+            self.due.remove(&held.replies);
             repeats |= held.sent.replace(now).is_some();
             bytes += held.replies.iter().map(Reply::weight).sum::<usize>();
             replies.extend_from_slice(&held.replies);
@@ -153,6 +164,21 @@ mod tests {
         ["c", "another"].into_iter().for_each(|consumer| drop(replies.insert(reply(1, consumer))));
         replies.want(Some(1));
         assert!(replies.take_due(usize::MAX, Time(0)).0.iter().all(|reply| reply.seq > 1));
+    }
+
+    #[test]
+    fn one_consumers_backlog_delays_anothers_reply_by_one_letter_at_most() {
+        for (other, first) in [("a", false), ("z", false), ("a", true), ("z", true)] {
+            let mut replies = Replies::default();
+            replies.want(Some(1));
+            (1..100 + u64::from(first)).for_each(|seq| drop(replies.insert(reply(seq, "meters"))));
+            replies.take_due(4096, Time(0));
+            replies.insert(reply(100, other));
+            let mut sent = [(); 2].map(|()| replies.take_due(4096, Time(0)).0).concat();
+            assert!(sent.contains(&reply(100, other)));
+            sent.extend(replies.take_due(usize::MAX, Time(0)).0);
+            assert_eq!((sent.len(), replies.are_due()), (99 + usize::from(first), false));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! `rankcast subscribe`
 
+mod additions;
 mod ancestors;
 mod append;
 mod exec;
@@ -18,9 +19,10 @@ pub mod watcher;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use rankcast_client::{Client, Endpoint, Position, Start, Subscriber};
+use rankcast_client::{Client, Endpoint, Position, Start, Subscriber, proto::Description};
 
 use self::{
+    additions::Additions,
     append::Note,
     exec::Exec,
     folder::Folder,
@@ -100,6 +102,13 @@ pub struct Args {
     tls: TlsArgs,
 }
 
+impl Args {
+    /// Where a stream starts that has no position.
+    fn origin(&self) -> Option<&Origin> {
+        self.from.as_ref().or(self.consumer.as_ref().map(|_| &Origin::Oldest))
+    }
+}
+
 #[derive(Clone)]
 enum Origin {
     Oldest,
@@ -135,23 +144,27 @@ pub fn run(args: Args) -> Result<()> {
     let shared = Arc::new(Shared { stopped: rankcast_service::stop_flag()?, ..Shared::default() });
     block_on(async {
         let mut stop = std::pin::pin!(stop);
-        let from = args.from.as_ref().or(args.consumer.as_ref().map(|_| &Origin::Oldest));
+        let (from, mut additions) = (args.origin(), None);
         let (streams, others) = match from {
             _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
             Some(Origin::At(positions)) => {
                 (positions.values().map(|it| it.stream.clone()).collect(), Vec::new())
             }
-            _ => tokio::select! {
-                streams = streams_taken(&receivers, file.as_ref(), &args) => streams?,
-                () = &mut stop => return Ok(()),
-            },
+            _ => {
+                let (node, others) = tokio::select! {
+                    taken = streams_taken(&receivers, file.as_ref(), &args) => taken?,
+                    () = &mut stop => return Ok(()),
+                };
+                additions = Some(Additions::watch(&receivers[0], &node, &others));
+                (node.streams, others)
+            }
         };
         let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
             streams.into_iter().map(|stream| start(stream, file.as_ref(), from)).collect()
         });
         let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers).passed(true);
         let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
-        Pump::new(&args, subscriber, sink, file, repeats, shared).run(stop).await
+        Pump::new(&args, subscriber, sink, file, repeats, shared).run(additions, stop).await
     })
 }
 
@@ -175,7 +188,7 @@ async fn streams_taken(
     receivers: &[Endpoint],
     file: Option<&PositionFile>,
     args: &Args,
-) -> Result<(Vec<String>, Vec<String>)> {
+) -> Result<(Description, Vec<String>)> {
     let mut failures = Vec::new();
     for receiver in receivers {
         let ask = async {
@@ -192,12 +205,11 @@ async fn streams_taken(
         };
         ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
         let is_among = |all: &[String], stream: &String| all.iter().any(|it| key(it) == key(stream));
-        let has_start = args.from.is_some() || args.consumer.is_some();
-        if !has_start && node.streams.iter().any(|stream| is_among(&read, stream)) {
+        if args.origin().is_none() && node.streams.iter().any(|stream| is_among(&read, stream)) {
             node.streams.retain(|stream| is_among(&read, stream));
         }
         read.retain(|stream| !is_among(&node.streams, stream));
-        return Ok((node.streams, read));
+        return Ok((node, read));
     }
     bail!("{}", failures.join("\n"))
 }

@@ -11,7 +11,8 @@ use rankcast_client::{Event, Kind, Position, Subscriber};
 use tokio::{task::JoinSet, time};
 
 use super::{
-    Args,
+    Args, Origin,
+    additions::{Addition, Additions},
     format::Format,
     position_file::PositionFile,
     repeats::Repeats,
@@ -77,11 +78,11 @@ impl<'a> Pump<'a> {
     }
 
     /// Runs until `stop`, a failure or the count's end. However it ends, it saves what has been acknowledged.
-    pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
+    pub async fn run(mut self, additions: Option<Additions>, stop: impl Future<Output = ()>) -> Result<()> {
         let end = tokio::select! {
             biased;
             () = stop => Ok(()),
-            end = self.follow() => end,
+            end = self.follow(additions) => end,
         };
         let end = end.and(join(&mut self.writing).await);
         self.advance()?;
@@ -139,7 +140,7 @@ impl<'a> Pump<'a> {
         watcher::spawn(self.file.as_ref()?, *ends.last()?, ahead).ok()
     }
 
-    async fn follow(&mut self) -> Result<()> {
+    async fn follow(&mut self, mut additions: Option<Additions>) -> Result<()> {
         let (mut left, mut end) = (self.args.count.unwrap_or(u64::MAX), Ok(()));
         // No batch is taken meanwhile, as it would age unseen behind a disk that stalls.
         if let Some(lock) = self.file.as_ref().map(|file| file.lock.try_clone()).transpose()? {
@@ -167,6 +168,7 @@ impl<'a> Pump<'a> {
                 // Linux reports a failed write to the disk only once, so no later save may pass it.
                 saved = join(&mut self.saving), if !self.saving.is_empty() => saved.inspect_err(|_| self.file = None)?,
                 _ = saves.tick(), if self.saving.is_empty() && self.group.0.is_empty() => self.must_save = true,
+                Some(added) = async { additions.as_mut()?.next().await } => added.into_iter().for_each(|it| self.add(it)),
                 event = next, if left > 0 => {
                     left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
                     end = event.map_err(Into::into).and_then(|event| self.accept(event));
@@ -179,6 +181,14 @@ impl<'a> Pump<'a> {
             }
         }
         end
+    }
+
+    fn add(&mut self, Addition { stream, is_new }: Addition) {
+        let from = if is_new { Some(&Origin::Oldest) } else { self.args.origin() };
+        match super::start(stream, self.file.as_ref(), from) {
+            Ok(start) => self.subscriber.add([start]),
+            Err(cause) => tracing::warn!("the receiver takes a stream that is not read, as {cause}"),
+        }
     }
 
     fn accept(&mut self, mut event: Event) -> Result<()> {

@@ -1,0 +1,44 @@
+//! The streams that a receiver comes to take while `subscribe` runs.
+
+use std::collections::BTreeSet;
+
+use rankcast_client::{Endpoint, proto::Description};
+use tokio::sync::watch;
+
+use super::position_file::key;
+use crate::connector::watch_nodes;
+
+pub struct Additions {
+    described: watch::Receiver<Description>,
+    /// By [`key`]: the streams that have been returned, or were read from the start.
+    known: BTreeSet<String>,
+    /// The deployment's streams at the last look.
+    existing: Vec<String>,
+}
+
+pub struct Addition {
+    pub stream: String,
+    /// Whether the stream itself is new, so that all its batches are younger than this run.
+    pub is_new: bool,
+}
+
+impl Additions {
+    /// The streams of the `first` description, which may be a fallback's, are read already. So are the `others`.
+    pub fn watch(receiver: &Endpoint, first: &Description, others: &[String]) -> Self {
+        let described = watch_nodes([receiver.clone()], Description::default());
+        let known = first.streams.iter().chain(others).map(|stream| key(stream)).collect();
+        Self { described, known, existing: first.all_streams.clone() }
+    }
+
+    /// This is cancel safe.
+    pub async fn next(&mut self) -> Option<Vec<Addition>> {
+        self.described.changed().await.ok()?;
+        let Description { streams, all_streams, .. } = self.described.borrow_and_update().clone();
+        let existed = std::mem::replace(&mut self.existing, all_streams);
+        let add = |stream: String| {
+            let is_new = !existed.is_empty() && existed.iter().all(|it| key(it) != key(&stream));
+            self.known.insert(key(&stream)).then_some(Addition { stream, is_new })
+        };
+        Some(streams.into_iter().filter_map(add).collect())
+    }
+}
