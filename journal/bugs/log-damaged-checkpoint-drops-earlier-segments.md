@@ -10,6 +10,8 @@
 
 **Tests.** `damaged_checkpoints_among_due_batches_cost_none` and `an_order_loses_no_batch_to_a_damaged_checkpoint_at_the_one_survivor`. Both failed without the fix.
 
-**What is left.** The chain still ends there if the segment before is damaged too, or a whole segment is missing. Peers then supply the rest, if any has it. `an_order_loses_no_batch_to_two_damaged_checkpoints_in_a_row_…` is an expected failure.
+**A missing segment, or two damaged checkpoints in a row,** cost the whole log too. The same rebuilding now stands in for those. `an_order_loses_only_the_batches_of_a_segment_that_its_one_survivor_lacks` and `…to_two_damaged_checkpoints_in_a_row_…` failed without that.
+
+**What is left.** The chain still ends where both a checkpoint and entries that it lists are damaged. `an_order_loses_no_sound_batch_to_damage_in_a_segment_and_…` is an expected failure.
 
 **Cost.** One read of up to 32 MiB for each damaged checkpoint. One among due batches raises no alarm.

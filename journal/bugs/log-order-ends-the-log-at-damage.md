@@ -14,7 +14,7 @@
 
 **Two more cases,** whose tests failed without their fixes:
 
-- A survivor that cannot write goes on after the salvaged flights in memory, and peers copy from it. It does so as soon as it hears a majority in which none has more. Waiting for the order failed the test, as an era can open before such a keeper hears of it.
+- A survivor that cannot write goes on after the salvaged flights in memory, and peers copy from it. An era could open before such a keeper hears of the order, so it [waits for that](log-salvage-without-an-order.md).
 - A stream whose `keep_s` is no longer than `retention_s` has an archive while that holds batches which are not yet due.
 
 **What is left.** Damage in the very last synced group leaves the same bytes as a torn write.

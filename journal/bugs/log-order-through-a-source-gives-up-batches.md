@@ -12,6 +12,8 @@
 
 **Wrong guess.** That a source cannot tell the two apart. Requiring a monitor would have left no way to end a halt while that is down.
 
-**Cost.** A source does not know what the far keeper holds, so it refuses even if that is nothing. Through a keeper or a receiver, which hold no others' reports, a dead keeper is refused too. A source of 0.5.0 lists nothing, so through one the command still only warns. A relay reports a link that has flapped as down for up to a minute after it is back, and only a monitor sees its keeper meanwhile.
+**Cost.** A source does not know what the far keeper holds, so it refuses even if that is nothing. Through a keeper or a receiver, which hold no others' reports, a dead keeper is refused too. A source of 0.5.0 lists nothing, so through one the command still only warns.
 
-**Open, with no fix tried.** A relay's report could list the links that it only holds down. `test_no_order_through_a_source_gives_up_a_keeper_whose_links_have_flapped` is the expected failure. A source of 0.5.0 cannot be changed, and refusing every order through one left halts with no end.
+**Links that have flapped** are reported as down for up to a minute after they are back, which hid their keeper. A report now lists those that it only holds down. That costs one more report for a link that fails twice in a minute, and a keeper that is stopped during such a hold passes for running 3 s longer. `test_no_order_through_a_source_gives_up_a_keeper_whose_links_have_flapped` was the expected failure.
+
+**Open.** A source of 0.5.0 cannot be changed, and refusing every order through one left halts with no end. A relay of 0.5.0 does not say which links it holds down.

@@ -1,9 +1,13 @@
 # A second order did not open its era
 
-**Open, with no fix tried.** Found by the nemesis, at seed 5002595 of `no_promise_breaks_with_bad_disks_and_orders_for_spares`, with and without af190967.
+**Found by** the nemesis, at seeds 5002595 and 5006549 of `no_promise_breaks_with_bad_disks_and_orders_for_spares`.
 
-**How it shows.** An order opens an era on three of six keepers and spares. Two of those restart, and a second order follows. With every keeper running, nothing is committed for 30 s, and the sources raise `cannot_commit`. Two other keepers never copy the first era's opening.
+**How it showed.** An order's opening reached some keepers and was never committed. After a second order nothing was committed, though every keeper ran.
 
-**Cause.** Not found.
+**Cause.** A spare in reserve knew later entries to be committed, which the first order had given up. The second era waited for its founders to copy those. They could not, as the opening made their logs the better ones, and a spare in reserve copies nothing.
 
-**Test.** `a_second_order_opens_its_era_after_a_first_that_named_spares` is an expected failure that runs only with `--ignored`, as it rests on a seed.
+**Fix.** A spare takes the opening in that case, as a listed keeper does.
+
+**Test.** `a_second_order_opens_its_era_though_a_spare_holds_what_the_first_gave_up` failed without the fix.
+
+**Cost.** None. If that keeper cannot write, the era still waits until it is stopped and another order is given.

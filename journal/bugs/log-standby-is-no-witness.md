@@ -11,3 +11,5 @@
 **Test.** `a_standby_whose_disk_shows_later_numbers_stops_a_writer_on_restored_keepers`.
 
 **Cost.** Up to 20 bytes in a standby's greeting.
+
+**What the fix broke,** as a reader (a model) saw. Keepers went on repeating a standby's word after its key had been revoked, until its successor spoke. So a thief's numbers stopped the writer. They now forget it with the key. `a_keeper_forgets_what_a_standby_said_under_a_key_that_has_been_replaced` failed without that. A standby that took a thief's heartbeat before it had the revocation still passes that on. The writer would have stopped for it too at that time.

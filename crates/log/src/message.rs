@@ -258,6 +258,10 @@ pub struct MoreNews {
     /// See [`rankcast_wire::charter::LogStatus::copying`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copying: Option<Vec<NodeId>>,
+    /// The last committed entry that it has found beyond damage. It goes on from there once it has an order, whose era
+    /// must wait for that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub salvageable: Option<Position>,
 }
 
 /// Word that an epoch's writer owes its place to failovers alone.

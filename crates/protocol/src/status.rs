@@ -41,6 +41,9 @@ pub struct Status {
     /// From a node that is no monitor: the keepers that may be running in its reach, going by the links that are down.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked_keepers: Option<Vec<String>>,
+    /// From a monitor: how long it has run, and so has missed any node that it has never heard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uptime_ms: Option<u64>,
     /// The nodes that it knows of.
     pub nodes: Vec<NodeStatus>,
 }

@@ -109,6 +109,13 @@ impl Replica {
         self.store.reclaim(keeps, out);
     }
 
+    /// To be called before it says anything. A keeper that names no holdings passes for one that holds all.
+    pub fn take_first_stock(&mut self, group: &mut Group, out: &mut Outbox) {
+        if group.keeps_due_batches() {
+            self.take_stock(self.bound(group), group, out);
+        }
+    }
+
     /// Expiry needs a writer, and a new writer needs a majority to write. So a keeper whose full disk is what
     /// keeps a majority from forming runs the clock itself, for each beat in which nobody else has moved it.
     fn age(&mut self, group: &Group, out: &mut Outbox) {

@@ -209,7 +209,13 @@ impl Replica {
             // While it hears every peer, another's guess at what one holds is of no use.
             let away =
                 words.flat_map(|word| &word.away).filter(|run| !run.is_empty() && !own.misses.is_empty());
-            self.stock.away = &gone & &RangeSet::from_iter(away.cloned());
+            // One that is back is relied on only once it follows the log again.
+            let back = self.heard_peers(now).filter(|_| group.mesh.format >= Format::Six);
+            let back = back.flat_map(|peer| self.stock.kept_by(peer, &floors, EXPIRY_MARGIN));
+            let away = &gone & &RangeSet::from_iter(away.cloned().chain(back));
+            let mut damaged = &away & &self.store.damaged().collect();
+            remove_all(&mut damaged, std::mem::replace(&mut self.stock.away, away));
+            damaged.first().inspect(|run| alarm_of_cut("no keeper in reach", run, group, out));
             remove_all(&mut gone, self.stock.away.iter().cloned());
             self.give_up(gone, roomless, group, out);
         } else {
@@ -286,12 +292,16 @@ impl Replica {
             self.stock.lost.remove(run);
         }
         if let Some(run) = gone.iter().find(|run| run.start > self.oldest.max(roomless)) {
-            let detail = format!(
-                "no keeper has a sound copy of batches {} to {}, so subscribers that lack them get a notice. Check the disks",
-                run.start,
-                run.end - 1
-            );
-            group.alarm("log_cut", detail, out);
+            alarm_of_cut("no keeper", run, group, out);
         }
     }
+}
+
+fn alarm_of_cut(nobody: &str, run: &Range<Seq>, group: &mut Group, out: &mut Outbox) {
+    let detail = format!(
+        "{nobody} has a sound copy of batches {} to {}, so subscribers that lack them get a notice. Check the disks",
+        run.start,
+        run.end - 1
+    );
+    group.alarm("log_cut", detail, out);
 }

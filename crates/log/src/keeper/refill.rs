@@ -56,7 +56,11 @@ impl Replica {
     }
 
     /// If it lacks due batches that it has room for and that subscribers wait for: the peers in reach that hold them all.
+    /// While it cannot tell, no peer is known to.
     pub fn copying(&self, group: &Group, now: Time) -> Option<Vec<NodeId>> {
+        if self.store.is_reindexing() && group.keeps_due_batches() && self.is_wanted(group, now) {
+            return Some(Vec::new());
+        }
         let mut lacks = self.lacks();
         self.stock.away().into_iter().for_each(|run| lacks.remove(run));
         let lacks = Some(lacks)

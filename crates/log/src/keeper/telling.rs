@@ -109,6 +109,7 @@ impl Replica {
                     witnessed: witnessed.filter(|&(_, next)| next > self.store.index().at(self.commit).1),
                     slow_sync,
                     copying,
+                    salvageable: self.salvageable(),
                 }),
             ),
             out,

@@ -68,6 +68,11 @@ impl Store {
         lacks
     }
 
+    /// Whether it has yet to find what it held before its start. Until then it is not known to lack any of that.
+    pub fn is_reindexing(&self) -> bool {
+        self.reindex.is_some()
+    }
+
     /// The archived batches that it has held, and whose bytes are bad.
     pub fn damaged(&self) -> impl Iterator<Item = Range<Seq>> {
         self.faults.damaged.iter().cloned()
@@ -101,7 +106,7 @@ impl Store {
         self.hide_voids();
     }
 
-    /// Keeps what is committed up to an entry, as the log is about to start afresh.
+    /// Keeps what is committed up to an entry, where no checkpoint will lead to it.
     pub(super) fn strand(&mut self, commit: u64) {
         self.expire(commit.min(self.synced_entries));
         std::mem::take(&mut self.archive).into_spans().for_each(|span| self.patches.add(span));

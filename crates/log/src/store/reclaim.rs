@@ -27,7 +27,11 @@ impl Store {
     }
 
     /// The same for damaged entries, which cannot wait for a segment to fill. A later call finds them in a checkpoint.
+    /// If none can be written, they are stranded instead.
     pub fn archive_damage(&mut self, index: u64) {
+        if self.is_failing() {
+            return self.strand(index);
+        }
         match &mut self.active {
             Some(active) if self.listed < index => active.limit = active.limit.min(active.len),
             _ => self.archive_up_to(index),
@@ -141,7 +145,7 @@ impl Store {
         if !keeps {
             self.reindex = None;
         } else if let Some(reindex) = self.reindex.as_mut().filter(|reindex| reindex.is_idle) {
-            out.disk(token::REINDEX, reindex.read(self.label));
+            out.disk(token::REINDEX, reindex.read(self.label, &self.lengths));
         }
         if keeps && self.beats.is_multiple_of(ROOM_BEATS.into()) {
             out.disk(token::ROOM, Op::Room);

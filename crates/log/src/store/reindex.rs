@@ -9,7 +9,7 @@ use rankcast_wire::{Seq, disk::Op};
 use super::{
     archive::Archive,
     load::MAX_READ,
-    rebuild::checkpoint_after,
+    rebuild::{before_missing, checkpoint_after},
     segment::{Checkpoint, Label},
 };
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 enum Part {
     Length,
     Checkpoint,
-    /// The checkpoint is damaged, and this is the segment that it lists.
+    /// The checkpoint is damaged or missing, and this is the segment that it lists.
     Listed(u64),
 }
 
@@ -64,9 +64,18 @@ impl Reindex {
     }
 
     /// The next read.
-    pub fn read(&mut self, label: Label) -> Op {
-        (self.part, self.is_idle) = (Part::Length, false);
+    pub fn read(&mut self, label: Label, lengths: &BTreeMap<u64, u64>) -> Op {
+        self.is_idle = false;
+        if let Some(before) = before_missing(self.segment, lengths) {
+            return self.read_listed(before, label, lengths);
+        }
+        self.part = Part::Length;
         Op::Read { file: label.file(self.segment), offset: 0, len: FRAME_HEAD }
+    }
+
+    fn read_listed(&mut self, segment: u64, label: Label, lengths: &BTreeMap<u64, u64>) -> Op {
+        self.part = Part::Listed(segment);
+        Op::Read { file: label.file(segment), offset: 0, len: lengths[&segment].min(MAX_READ) as usize }
     }
 
     /// Takes the last read's bytes, and returns the next read unless the walk has ended. Batches below `oldest` are of no use.
@@ -90,12 +99,11 @@ impl Reindex {
             Part::Listed(segment) => Some(checkpoint_after(label, segment, bytes)?),
         };
         let Some(checkpoint) = checkpoint else {
-            let (&segment, &len) = lengths.range(..self.segment).next_back()?;
-            self.part = Part::Listed(segment);
-            return Some(Op::Read { file: label.file(segment), offset: 0, len: len.min(MAX_READ) as usize });
+            let (&segment, _) = lengths.range(..self.segment).next_back()?;
+            return Some(self.read_listed(segment, label, lengths));
         };
         let goes_on = self.take(checkpoint, lengths, archive);
-        (goes_on && archive.first().is_none_or(|first| first > oldest)).then(|| self.read(label))
+        (goes_on && archive.first().is_none_or(|first| first > oldest)).then(|| self.read(label, lengths))
     }
 
     /// Adds what a checkpoint lists. Returns whether an earlier one may list more.
@@ -114,9 +122,11 @@ impl Reindex {
         {
             return false;
         }
+        // Segments are removed oldest first. One that is missing among others is damage, which reads will show.
+        let is_hole = |segment| before_missing(segment, lengths).is_some();
         let is_stored = |place: super::Place| {
             place.segment >= self.first_segment
-                && lengths.get(&place.segment).is_some_and(|&len| place.end() <= len)
+                && lengths.get(&place.segment).map_or(is_hole(place.segment), |&len| place.end() <= len)
         };
         let gone = slots.iter().rposition(|slot| !is_stored(slot.place)).map_or(0, |last| last + 1);
         let mut earlier = Archive::default();
@@ -128,8 +138,8 @@ impl Reindex {
         if self.wanted == base.at.index {
             self.base.get_or_insert(base);
         }
-        let goes_on =
-            gone == 0 && self.wanted > 0 && previous < self.segment && lengths.contains_key(&previous);
+        let has_previous = previous < self.segment && (lengths.contains_key(&previous) || is_hole(previous));
+        let goes_on = gone == 0 && self.wanted > 0 && has_previous;
         self.segment = previous;
         goes_on
     }

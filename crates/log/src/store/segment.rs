@@ -26,7 +26,7 @@ pub struct Label {
 }
 
 /// The log as it was when a segment began.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Checkpoint {
     pub base: Ledger,
     /// The segment whose checkpoint lists the entries up to `listed`.

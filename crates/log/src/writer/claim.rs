@@ -375,7 +375,8 @@ impl Writer {
         let founds = matches!(mandate, Some(Mandate::Found(_)));
         let committed = self.reports.committed(if founds { self.candidacy.ordered_at } else { out.now });
         let at_peers = promises.values().filter(|_| founds).map(|promise| promise.terms.committed_at_peers);
-        let committed = at_peers.fold(committed, Ord::max);
+        let salvageable = self.reports.salvageable(self.candidacy.ordered_at).filter(|_| founds);
+        let committed = at_peers.chain(salvageable).fold(committed, Ord::max);
         let is_whole = promises.values().any(|promise| promise.ledger.at >= committed);
         let (charter, may_be_put_back) = match mandate.filter(|_| is_whole) {
             Some(Mandate::Continue(charter)) => {

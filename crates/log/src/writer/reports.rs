@@ -215,6 +215,11 @@ impl Reports {
         self.recent(since).map(|(_, heard)| heard.report.state.commit).max().unwrap_or_default()
     }
 
+    /// The same for what those keepers have found beyond damage.
+    pub fn salvageable(&self, since: Time) -> Option<Position> {
+        self.recent(since).filter_map(|(keeper, _)| self.more.get(&keeper)?.salvageable).max()
+    }
+
     /// Of the other keepers that are heard, the one with the best log.
     pub fn best_but(&self, keeper: NodeId, now: Time) -> Option<NodeId> {
         let others = self.recent(now).filter(|&(other, _)| other != keeper);

@@ -763,6 +763,30 @@ fn what_an_absent_keeper_alone_holds_is_kept_though_the_others_equal_disks_are_n
     assert!(KEEPERS.into_iter().all(|host| Survivor::of(world, host).serves(1)));
 }
 
+#[test]
+fn what_an_absent_keeper_alone_holds_outlasts_its_return_behind_the_others() {
+    for restarts in [false, true] {
+        let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+        for (host, capacity) in KEEPERS.into_iter().zip([6_000_000, 6_000_000, 11_000_000]) {
+            world.hosts[host].disk.capacity = Some(capacity);
+        }
+        load.run(10_000, world);
+        world.hosts[KEEPER + 2].disk_delay = 50_000;
+        if restarts {
+            world.cut_power(KEEPER + 2);
+        }
+        split(world, &[KEEPER + 2]);
+        load.run(11_000, world);
+        while given_up(world).is_empty() {
+            load.run(1000, world);
+        }
+        world.cut.clear();
+        world.start(KEEPER + 2);
+        world.run(ms(5000));
+        assert_eq!((oldest(world), given_up(world)), (1, Vec::new()));
+    }
+}
+
 /// Flips a bit of the checkpoint in the segment that `pick` chooses from a stopped keeper's, given their count.
 fn damage_checkpoint(world: &mut World, host: usize, byte: usize, pick: impl FnOnce(usize) -> usize) {
     let mut apply = |op| world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap();
@@ -810,9 +834,143 @@ fn an_order_loses_no_batch_to_a_damaged_checkpoint_at_the_one_survivor() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound batches are given up")]
 fn an_order_loses_no_batch_to_two_damaged_checkpoints_in_a_row_at_the_one_survivor() {
-    check_order_after_damage_to_checkpoints(&[2, 3], 60, "known bug: sound batches are given up");
+    check_order_after_damage_to_checkpoints(&[2, 3], 60, "sound batches are given up");
+}
+
+/// What befalls a segment.
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    Removed,
+    /// Its checkpoint and its first entries.
+    BadStart,
+    BadMiddle,
+}
+
+/// Harms the segments that lie so far from the end of the only log that is left, and gives an order. That must lose no
+/// batch whose bytes are still there.
+fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &str) {
+    let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+    let payload = |request: u64| format!("batch {request:04} {:2000}", "").into_bytes();
+    for request in 1..=300 {
+        let publish = Publish { payload: payload(request).into(), ..publish("p", request) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        world.run(ms(40));
+    }
+    world.run(ms(100));
+    [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.wipe(host));
+    world.cut_power(KEEPER);
+    let mut apply = |op| world.hosts[KEEPER].disk.apply(disk::Request { token: 0, op }).result.unwrap();
+    let disk::Outcome::Listed(files) = apply(disk::Op::List { prefix: "log-".into() }) else { panic!() };
+    let mut harmed = Vec::new();
+    for &(back, mishap) in mishaps {
+        let (file, len) = files[files.len() - back].clone();
+        let read = disk::Op::Read { file: file.clone(), offset: 0, len: len as usize };
+        let disk::Outcome::Read(stored) = apply(read) else { panic!() };
+        let hit = match mishap {
+            Mishap::Removed => 0..stored.len(),
+            Mishap::BadStart => 0..8192,
+            Mishap::BadMiddle => stored.len() / 2..stored.len() / 2 + 4096,
+        };
+        // A batch's frame begins with its header.
+        let near = &stored[hit.start.saturating_sub(2100)..stored.len().min(hit.end + 500)];
+        let numbers = near.windows(10).filter_map(|text| str::from_utf8(text.strip_prefix(b"batch ")?).ok());
+        harmed.extend(numbers.map(|number| number.parse::<Seq>().unwrap()));
+        let mut bytes = stored.to_vec();
+        bytes[hit].fill(0);
+        apply(match mishap {
+            Mishap::Removed => disk::Op::Remove { file },
+            _ => disk::Op::Replace { file, bytes: bytes.into() },
+        });
+    }
+    world.hosts[KEEPER].disk.failing_syncs = is_read_only.then_some(0);
+    KEEPERS.into_iter().for_each(|host| world.start(host));
+    world.run(ms(500));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(10_000));
+    let end = world.extent(SOURCE).expect("the era opens").voids[0].start;
+    assert!((end..=300).all(|seq| harmed.contains(&seq)), "{failure}: from {end} on");
+    load.run(15_000, world);
+    let mut peer = Survivor::of(world, KEEPER + 1);
+    let lacking = Vec::from_iter((1..=300).filter(|&seq| !harmed.contains(&seq) && !peer.serves(seq)));
+    assert!(lacking.is_empty(), "{failure}: {lacking:?} after {mishaps:?}");
+    world.hosts[KEEPER].disk.failing_syncs = None;
+    load.run(5000, world);
+    load.finish(world);
+    let lost = world.writer(SOURCE).unwrap().lost();
+    assert!(lost.iter().cloned().flatten().all(|seq| harmed.contains(&seq)), "{lost:?}");
+    check_converged_but_for(world, SOURCE, &lost);
+}
+
+#[test]
+fn an_order_loses_only_the_batches_of_a_segment_that_its_one_survivor_lacks() {
+    for (back, is_read_only) in [(2, false), (4, true), (12, false), (12, true)] {
+        check_order_after(&[(back, Mishap::Removed)], is_read_only, "sound batches are given up");
+    }
+}
+
+#[test]
+fn an_order_opens_its_era_on_a_read_only_survivor_with_a_bad_sector_at_a_segments_start() {
+    check_order_after(&[(3, Mishap::BadStart)], true, "sound batches are given up");
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound batches are given up")]
+fn an_order_loses_no_sound_batch_to_damage_in_a_segment_and_in_the_checkpoint_that_lists_it() {
+    check_order_after(
+        &[(2, Mishap::BadStart), (3, Mishap::BadMiddle)],
+        false,
+        "known bug: sound batches are given up",
+    );
+}
+
+#[test]
+fn a_keeper_that_restarts_while_it_copies_shows_as_copying_until_it_knows_what_it_holds() {
+    let (world, load) = &mut with_an_archive();
+    load.run(15_000, world);
+    world.cut_power(KEEPER);
+    load.run(15_000, world);
+    world.start(KEEPER);
+    while !world.keeper(KEEPER).unwrap().counts() {
+        load.run(20, world);
+    }
+    restart(world, &[KEEPER]);
+    while world.extent(KEEPER).is_none() {
+        world.run(ms(1));
+    }
+    world.hosts[KEEPER].reads_free = world.now + ms(900);
+    load.run(800, world);
+    assert!(world.keeper(KEEPER).unwrap().counts());
+    assert!(world.writer(SOURCE).unwrap().status(world.now).copying.contains_key(&world.hosts[KEEPER].node));
+    check_keep_all(world, load);
+}
+
+#[test]
+fn damage_to_every_copy_raises_an_alarm_though_a_spare_has_never_been_heard() {
+    let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+    let spare = world.hosts[KEEPER + 3].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![spare]));
+    for request in 1..=3 {
+        let publish = Publish { payload: format!("batch {request}").into(), ..publish("p", request) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+    }
+    load.run(15_000, world);
+    for host in KEEPERS {
+        let mut apply = |op| world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap();
+        let disk::Outcome::Listed(files) = apply(disk::Op::List { prefix: "log-".into() }) else { panic!() };
+        let (file, len) = files[0].clone();
+        let read = disk::Op::Read { file: file.clone(), offset: 0, len: len as usize };
+        let disk::Outcome::Read(stored) = apply(read) else { panic!() };
+        let mut bytes = stored.to_vec();
+        bytes[stored.windows(7).position(|text| text == b"batch 2").unwrap()] ^= 1;
+        apply(disk::Op::Replace { file, bytes: bytes.into() });
+    }
+    for _ in 0..10 {
+        KEEPERS.into_iter().for_each(|host| world.read(host, 2..3));
+        load.run(500, world);
+    }
+    assert_eq!(given_up(world), [2..3]);
+    assert!(world.alarmed(KEEPER, "log_cut"));
 }
 
 /// An expected failure: see journal/bugs/log-revoked-key-needs-a-writer.md.

@@ -167,7 +167,6 @@ fn a_segment_that_ends_in_the_rest_of_an_earlier_one_loses_nothing_and_is_not_ta
     load.finish(world);
     check_converged(world, SOURCE);
     assert_eq!(world.alarms, []);
-    eprintln!("DBG {:?}", world.alarms); // DBG
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What an order keeps, and what its era needs for a commit.
 
-use rankcast_topology::Founding;
+use rankcast_topology::{Founding, Sample};
 
 use crate::{
     keeping::{busy, finish, flows},
@@ -271,4 +271,55 @@ fn an_order_does_without_what_a_keeper_reported_before_it_died_though_the_writer
     world.run(ms(1000));
     world.order(|stream| stream.era += 1);
     assert!(flows(world, load));
+}
+
+/// The first order's opening reaches two keepers and is never committed. The spare knows later entries to be committed.
+#[test]
+fn a_second_order_opens_its_era_though_a_spare_holds_what_the_first_gave_up() {
+    let ([a, b, c, d, e], (world, load)) = (keepers(), &mut busy(5));
+    split(world, &[a, b]);
+    load.run(200, world);
+    [STANDBY, c, d, e].into_iter().for_each(|host| world.kill(host));
+    world.kill(SOURCE);
+    world.relist(&[a, b, c]);
+    world.cut.clear();
+    world.run(ms(1500));
+    sign_order(world, SOURCE, &[a, b]);
+    [a, b].into_iter().for_each(|host| world.spread_mesh(host));
+    world.run(ms(300));
+    world.wipe(SOURCE);
+    world.start(SOURCE);
+    let has_opening = |world: &World| {
+        world.keeper(a).unwrap().ballot().unwrap().0.is_some_and(|vote| vote.tip.0 >> 48 == 1)
+    };
+    while !has_opening(world) {
+        world.run(std::time::Duration::from_micros(100));
+    }
+    world.wipe(SOURCE);
+    world.run(ms(1000));
+    world.hosts[d].mesh = world.mesh.clone();
+    world.start(d);
+    world.run(ms(1000));
+    sign_order(world, SOURCE, &[a, b]);
+    [a, b, d].into_iter().for_each(|host| world.spread_mesh(host));
+    world.hosts[SOURCE].mesh = world.mesh.clone();
+    world.start(SOURCE);
+    assert!(flows(world, load));
+}
+
+#[test]
+fn a_keeper_forgets_what_a_standby_said_under_a_key_that_has_been_replaced() {
+    let (world, load) = &mut busy(3);
+    world.kill(SOURCE);
+    world.witness(STANDBY, 99, 1 << 40);
+    world.run(ms(1000));
+    world.kill(STANDBY);
+    let standby = world.hosts[STANDBY].node;
+    world.amend(|topology| {
+        let key = &mut topology.nodes.get_mut(&standby).unwrap().key;
+        topology.additions.past.revoked.insert(std::mem::replace(key, Sample::key("new").public()));
+    });
+    world.run(ms(1000));
+    world.start(SOURCE);
+    assert!(flows(world, load) && !world.alarmed(SOURCE, "log_diverged"));
 }

@@ -19,8 +19,26 @@ use crate::{
 
 const BATCHES: Seq = 40;
 
-fn on_disk(world: &mut World, op: Op) -> Outcome {
-    world.hosts[KEEPER].disk.apply(disk::Request { token: 0, op }).result.unwrap()
+fn on_disk(world: &mut World, host: usize, op: Op) -> Outcome {
+    world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap()
+}
+
+/// Zeroes the bytes that `damage` picks from a keeper's last segment. Returns that as it was, and as it is.
+fn damage_last_segment(
+    world: &mut World,
+    host: usize,
+    damage: impl FnOnce(&[u8]) -> Range<usize>,
+) -> (Vec<u8>, Vec<u8>) {
+    let Outcome::Listed(mut files) = on_disk(world, host, Op::List { prefix: "log-".into() }) else {
+        panic!()
+    };
+    let (file, len) = files.pop().unwrap();
+    let read = Op::Read { file: file.clone(), offset: 0, len: len as usize };
+    let Outcome::Read(stored) = on_disk(world, host, read) else { panic!() };
+    let mut bytes = stored.to_vec();
+    bytes[damage(&stored)].fill(0);
+    on_disk(world, host, Op::Replace { file, bytes: bytes.clone().into() });
+    (stored.to_vec(), bytes)
 }
 
 /// Commits batches, some to an earlier segment, and zeroes the bytes that `damage` picks from the survivor's last.
@@ -51,15 +69,9 @@ fn check_order_in(
     world.cut_power(a);
     world.run(ms(100));
 
-    let Outcome::Listed(mut files) = on_disk(world, Op::List { prefix: "log-".into() }) else { panic!() };
-    let (file, len) = files.pop().unwrap();
-    let read = Op::Read { file: file.clone(), offset: 0, len: len as usize };
-    let Outcome::Read(stored) = on_disk(world, read) else { panic!() };
-    let mut bytes = stored.to_vec();
-    bytes[damage(&stored)].fill(0);
+    let (stored, bytes) = damage_last_segment(world, a, damage);
     let is_hit = |&seq: &Seq| bytes[frame_of(&stored, seq)] != stored[frame_of(&stored, seq)];
     let hit = Vec::from_iter((11..=BATCHES).filter(is_hit));
-    on_disk(world, Op::Replace { file, bytes: bytes.into() });
 
     hinder(world);
     for _ in 0..restarts {
@@ -68,7 +80,7 @@ fn check_order_in(
         world.run(ms(6000));
     }
     world.order(|stream| stream.era += 1);
-    world.run(ms(2000));
+    world.run(ms(2000) + 2 * world.hosts[a].topology_delay);
     assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, BATCHES + 1, "sound batches are given up");
     assert_eq!(world.writer(SOURCE).unwrap().history(), history);
     let load = &mut Load::new();
@@ -88,10 +100,12 @@ fn check_order_in(
 fn frame_of(segment: &[u8], seq: Seq) -> Range<usize> {
     let text = format!("batch {seq:04}");
     let place = segment.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
-    let frame_at =
-        |at: usize| at..at + 8 + u32::from_le_bytes(*segment[at..].first_chunk().unwrap()) as usize;
-    let mut frames = std::iter::successors(Some(frame_at(0)), |last| Some(frame_at(last.end)));
-    frames.find(|frame| frame.contains(&place)).unwrap()
+    frames_of(segment).find(|frame| frame.contains(&place)).unwrap()
+}
+
+fn frames_of(segment: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let frame_at = |at: usize| Some(at..at + 8 + u32::from_le_bytes(*segment[at..].first_chunk()?) as usize);
+    std::iter::successors(frame_at(0), move |last| frame_at(last.end))
 }
 
 #[test]
@@ -129,4 +143,87 @@ fn a_job_can_be_resumed_after_an_order_has_lost_one_of_its_batches_to_damage() {
     let answer = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "p".into() });
     let Answer::LastRequest(known) = answer else { panic!("{answer:?}") };
     assert!(known.digest.is_some(), "known bug: nothing shows what the job has sent");
+}
+
+#[test]
+fn a_damaged_keeper_that_cannot_write_makes_the_log_forget_no_request_while_a_sound_one_is_late() {
+    let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
+    world.kill(b);
+    for (number, publisher) in [(1, "job"), (2, "p"), (3, "q"), (4, "r")] {
+        let publish = Publish { payload: format!("batch {number:04}").into(), ..publish(publisher, 1) };
+        world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+    }
+    world.run(ms(500));
+    [SOURCE, a, c].into_iter().for_each(|host| world.cut_power(host));
+    damage_last_segment(world, a, |segment| frame_of(segment, 1));
+    world.hosts[a].disk.failing_syncs = Some(0);
+    [SOURCE, a, b].into_iter().for_each(|host| world.start(host));
+    world.run(ms(5000));
+    world.start(c);
+    world.run(ms(3000));
+    world.hosts[a].disk.failing_syncs = None;
+    world.run(ms(5000));
+
+    [SOURCE, c].into_iter().for_each(|host| world.kill(host));
+    world.start(SOURCE);
+    world.run(ms(3000));
+    let answer = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "job".into() });
+    assert!(matches!(&answer, Answer::LastRequest(known) if known.last == 1), "{answer:?}");
+}
+
+#[test]
+fn an_era_waits_for_the_salvage_of_a_survivor_that_cannot_write_and_gets_the_order_late() {
+    check_order_after(
+        |segment| frame_of(segment, 20),
+        1,
+        |world| {
+            (world.hosts[KEEPER].disk.failing_syncs, world.hosts[KEEPER].topology_delay) = (Some(0), ms(700))
+        },
+    );
+}
+
+/// The log's history depends on its latest charter, so one survivor's salvage gets another than the other keepers have.
+#[test]
+fn an_era_opens_though_one_survivor_has_lost_its_latest_charter() {
+    for (seed, is_first, is_other_damaged) in
+        [(1, true, true), (2, false, true), (3, true, false), (4, false, false)]
+    {
+        let ([a, b, c], world) = (keepers(), &mut keeping(seed, 600, None));
+        let (a, b) = if is_first { (a, b) } else { (b, a) };
+        for request in 1..=6 {
+            if request == 3 {
+                world.kill(c);
+                world.start(c);
+                world.run(ms(2000));
+            }
+            let publish = Publish { payload: format!("batch {request:04}").into(), ..publish("p", request) };
+            world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        }
+        world.run(ms(500));
+        let history = world.writer(SOURCE).unwrap().history();
+        [SOURCE, a, b, c].into_iter().for_each(|host| world.cut_power(host));
+        damage_last_segment(world, a, |segment| {
+            let entries = frames_of(segment).take_while(|frame| *frame != frame_of(segment, 3));
+            entries.filter(|frame| segment[frame.start + 8] == 0).last().unwrap()
+        });
+        if is_other_damaged {
+            damage_last_segment(world, b, |segment| frame_of(segment, 3));
+        }
+        [SOURCE, a, b].into_iter().for_each(|host| world.start(host));
+        if !is_other_damaged {
+            world.cut.extend([(a, b), (b, a)]);
+        }
+        world.run(ms(2000));
+        world.order(|stream| stream.era += 1);
+        world.run(ms(1000));
+        world.cut.clear();
+        world.run(ms(4000));
+        assert_eq!(world.extent(SOURCE).expect("the era opens").voids[0].start, 7);
+        assert_eq!(world.writer(SOURCE).unwrap().history(), history);
+        world.start(c);
+        let load = &mut Load::new();
+        load.run(5000, world);
+        load.finish(world);
+        check_converged_but_for(world, SOURCE, &[]);
+    }
 }

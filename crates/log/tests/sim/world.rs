@@ -71,6 +71,8 @@ pub struct Host {
     pub refuses_empty_files: bool,
     /// Until this time its reads hang.
     pub reads_free: Time,
+    /// How much later than the others it gets a new topology.
+    pub topology_delay: Duration,
 }
 
 impl Host {
@@ -184,6 +186,7 @@ impl World {
             unreadable: None,
             refuses_empty_files: false,
             reads_free: Time(0),
+            topology_delay: Duration::ZERO,
         };
         let mut world = Self {
             now: Time(0),
@@ -382,7 +385,7 @@ impl World {
 
     /// Gives a host the newest topology, soon.
     pub fn spread_mesh(&mut self, host: usize) {
-        let at = self.now + ms(self.rng.random_range(0..200));
+        let at = self.now + ms(self.rng.random_range(0..200)) + self.hosts[host].topology_delay;
         self.schedule(at, host, Input::Mesh(self.mesh.clone()));
     }
 

@@ -102,6 +102,7 @@ impl Board {
             || findings.more.overloaded_senders.len() > said.more.overloaded_senders.len();
         let urgent = renewed
             || findings.more.unverifiable && !said.more.unverifiable
+            || findings.more.held_down.iter().any(|link| !said.more.held_down.contains(link))
             || (explains && charges.is_subset(&charged))
             || grave(&findings) != grave(&said)
             || findings.starved.iter().any(|stream| !said.starved.contains(stream))
@@ -313,12 +314,14 @@ impl Board {
         mesh.neighbours(receiver).iter().all(says_so)
     }
 
-    /// The keepers at the far end of a link that is not reported down, from this node or a relay that it so reaches.
+    /// The keepers at the far end of a link that may be up, from this node or a relay that it so reaches.
     pub fn linked_keepers(&self, me: &Identity) -> BTreeSet<NodeId> {
         let (mut reached, mut open) = (BTreeSet::from([me.node]), vec![me.node]);
         while let Some(node) = open.pop() {
             let down = self.findings_of(&me.mesh, node..=node).filter(|(_, finding)| finding.down);
-            let down = BTreeSet::from_iter(down.map(|((link, _), _)| link));
+            let is_up =
+                |link: &_| self.held.get(&node).is_some_and(|it| it.findings.more.held_down.contains(link));
+            let down = BTreeSet::from_iter(down.map(|((link, _), _)| link).filter(|link| !is_up(link)));
             for far in me.mesh.neighbours(node).iter().filter(|far| !down.contains(&far.link)) {
                 if reached.insert(far.node) && far.role == Role::Relay {
                     open.push(far.node);

@@ -169,6 +169,7 @@ impl Overview {
                 .collect(),
             linked_keepers: (!everyone)
                 .then(|| board.linked_keepers(me).into_iter().map(|node| mesh.node_name(node)).collect()),
+            uptime_ms: everyone.then(|| now.since(Time(0)).as_millis() as u64),
             writers: writers(mesh, &nodes, everyone),
             nodes,
         }

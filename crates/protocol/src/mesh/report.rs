@@ -25,7 +25,8 @@ impl Report {
         signed.verify(|report| {
             let Findings { links, starved, more } = &report.findings;
             let modest = links.len() <= 2 * mesh.neighbours(report.node).len() + 8
-                && more.never_up.len().max(more.overloaded_senders.len()) <= links.len()
+                && more.never_up.len().max(more.overloaded_senders.len()).max(more.held_down.len())
+                    <= links.len()
                 && starved.len() <= 255
                 && links.iter().all(|(_, f)| f.withheld.len() <= 255);
             mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
@@ -69,6 +70,9 @@ pub struct MoreFindings {
     /// From format 6, with quarantine off: whether a receiver has lately been unable to check a relay below a liar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unverifiable: bool,
+    /// From a source or a relay: the links to relays and keepers that are up again, and count as down as they have flapped.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub held_down: Vec<LinkId>,
 }
 
 impl Findings {

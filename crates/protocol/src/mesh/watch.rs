@@ -23,6 +23,8 @@ const ABSENCE: Duration = Duration::from_secs(1);
 /// How long a link must stay up to count as up again. It doubles with each recent failure.
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
+/// A link that has been down for this long has stopped flapping.
+const FLAP: Duration = Duration::from_secs(3);
 /// How long a fault is remembered after its last sign.
 const MEMORY: Duration = Duration::from_secs(60);
 /// Spares for a loss that is past take the room in which its gap must be repaired. So while repairs queue, a loss is
@@ -57,6 +59,9 @@ struct Seen {
     to_monitor: bool,
     /// Whether it leads to a receiver, and has yet to be up. Format 4 cannot say that.
     never_up: bool,
+    /// Whether it may lead to a keeper, and the format can say that it is only held down.
+    tells_of_hold: bool,
+    fell_while_held: bool,
     loss_from: LinkHealth,
     loss: Option<(Loss, Time)>,
     damage_from: u64,
@@ -105,6 +110,9 @@ impl Watch {
             let never_up = neighbour.role == Role::Receiver && mesh.format >= Format::Five;
             let unseen = Seen { down: (now + grace, None), to_monitor, never_up, ..Seen::default() };
             let (seen, key) = (self.links.entry(neighbour.link).or_insert(unseen), mesh.key(neighbour.node));
+            let roles = [mesh.nodes[&node].role, neighbour.role];
+            seen.tells_of_hold = mesh.format >= Format::Five
+                && matches!(roles, [Role::Source | Role::Relay, Role::Relay | Role::Keeper]);
             if seen.key != key {
                 (seen.key, seen.false_at) = (key, None);
             }
@@ -147,6 +155,7 @@ impl Watch {
         } else {
             let forgiven = seen.down.1.is_some_and(|mended| now.since(mended) > MEMORY);
             seen.failures = if forgiven { 1 } else { seen.failures + 1 };
+            seen.fell_while_held = seen.is_down(now);
             seen.down = (now, None);
             seen.short.clear();
         }
@@ -299,11 +308,13 @@ impl Watch {
         let links = self.links.iter().map(|(&link, seen)| (link, finding(seen)));
         let starved = self.streams.iter().filter(|(_, stream)| within(stream.starvation.at, FEED_MEMORY));
         let never_up = self.links.iter().filter(|(_, seen)| seen.never_up && seen.is_down(now));
+        let held_down = self.links.iter().filter(|(_, seen)| seen.tells_of_hold && seen.is_held_down(now));
         Findings {
             links: links.filter(|(_, finding)| *finding != Finding::default()).collect(),
             starved: starved.map(|(&id, _)| id).collect(),
             more: Tail(MoreFindings {
                 never_up: never_up.map(|(&link, _)| link).collect(),
+                held_down: held_down.map(|(&link, _)| link).collect(),
                 unverifiable: within(self.unverifiable_at, MEMORY),
                 ..MoreFindings::default()
             }),
@@ -318,6 +329,14 @@ impl Seen {
 
     fn is_down(&self, now: Time) -> bool {
         self.was_down(now, now)
+    }
+
+    /// The first hold ends before anybody could act on word of it. A link that keeps flapping stays held between its
+    /// spells, or each would cost a report.
+    fn is_held_down(&self, now: Time) -> bool {
+        self.failures > 1
+            && self.is_down(now)
+            && (self.up || (self.fell_while_held && now.since(self.down.0) < FLAP))
     }
 
     fn was_down(&self, from: Time, to: Time) -> bool {

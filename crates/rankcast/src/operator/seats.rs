@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State, Status};
-use rankcast_topology::{Format, StreamId, Topology, majority_of};
+use rankcast_topology::{Format, Role, StreamId, Topology, majority_of};
 
 const STOPPED: Duration = Duration::from_secs(60);
 
@@ -23,6 +23,10 @@ pub fn reports<'a>(
     let mut reports = Vec::from_iter(recent.filter_map(|node| Some((node, node.log.as_ref()?))));
     reports.sort_by_key(|(node, _)| node.heard_ms_ago);
     reports
+}
+
+pub fn hears(log: &Log, keeper: &String) -> bool {
+    log.runs.contains_key(keeper) || log.read_only.contains(keeper)
 }
 
 fn is_live(node: &NodeStatus) -> bool {
@@ -97,12 +101,12 @@ pub fn check_quorum_stays(
 
 /// Whether a monitor has missed a keeper for too long for that to be a passing outage. No other node can tell.
 fn has_stopped(status: &Status, keeper: &String) -> bool {
-    let is_long = |ago| Duration::from_millis(ago) >= STOPPED;
-    status.nodes.iter().any(|node| node.name == *keeper && node.heard_ms_ago.is_none_or(is_long))
+    let silence = |node: &NodeStatus| node.heard_ms_ago.or(status.uptime_ms).map(Duration::from_millis);
+    status.nodes.iter().any(|node| node.name == *keeper && silence(node) >= Some(STOPPED))
 }
 
 /// Refuses to delete running keepers while one that stays lacks batches past the retention time, and no other that stays
-/// can supply them all.
+/// can supply them all. It also refuses while it cannot tell.
 pub fn check_copies_stay(
     status: &Status,
     in_force: &Topology,
@@ -111,15 +115,41 @@ pub fn check_copies_stay(
 ) -> Result<()> {
     let stays =
         |name: &String| in_force.node_named(name).is_some_and(|id| next.keeper_key(stream, id).is_some());
-    let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
-    let going = Vec::from_iter(members.filter(|name| !stays(name) && !has_stopped(status, name)));
-    let mut copying =
-        reports(&status.nodes, in_force, stream, Duration::MAX).into_iter().flat_map(|(_, log)| &log.copying);
-    if let Some((keeper, _)) = copying.find(|(keeper, peers)| stays(keeper) && !peers.iter().any(stays)) {
+    let reports = reports(&status.nodes, in_force, stream, Duration::MAX);
+    let is_heard = |name: &String| reports.iter().any(|(_, log)| hears(log, name));
+    let members = || in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
+    let going = Vec::from_iter(
+        members().filter(|name| !stays(name) && (is_heard(name) || !has_stopped(status, name))),
+    );
+    let copying = || reports.iter().flat_map(|(_, log)| &log.copying);
+    // A keeper's word on copying comes from itself, or by way of a source.
+    let has_spoken = |name: &String| {
+        reports
+            .iter()
+            .any(|(node, log)| node.name == *name || (node.role == Role::Source && hears(log, name)))
+    };
+    let has_copied =
+        |name: &String| stays(name) && has_spoken(name) && copying().all(|(keeper, _)| keeper != name);
+    if let Some((keeper, _)) =
+        copying().find(|(keeper, peers)| stays(keeper) && !peers.iter().any(has_copied))
+    {
         ensure!(
             going.is_empty(),
             "nothing was applied: {keeper} is still copying the older batches of stream {}, which could be lost with {}. \
              Apply again once it has them. To give them up, stop those that go for a minute, and go through a monitor",
+            in_force.stream_name(stream),
+            going.join(", ")
+        );
+    }
+    let is_whole = |name: &String| {
+        let is_seated = |(_, log): &(_, &Log)| log.seats.iter().any(|seats| seats.runs.contains_key(name));
+        has_copied(name) && reports.iter().any(is_seated)
+    };
+    if let Some(keeper) = members().find(|name| stays(name) && is_heard(name) && !has_spoken(name)) {
+        ensure!(
+            going.is_empty() || members().any(|name| is_whole(&name)),
+            "nothing was applied: this node cannot tell whether {keeper} has copied the older batches of stream {}, which \
+             could be lost with {}. Go through a monitor, or one of the stream's sources",
             in_force.stream_name(stream),
             going.join(", ")
         );
@@ -134,29 +164,65 @@ mod tests {
 
     use super::*;
 
-    /// Whether the spare "old" may be deleted if the source reports this, and a monitor last heard the spare so long ago.
-    fn may_delete(copying: Value, heard_ms_ago: Option<u64>) -> bool {
+    fn word(name: &str, role: &str, heard_ms_ago: Option<u64>, log: Value) -> Value {
+        json!({
+            "name": name, "role": role, "heard_ms_ago": heard_ms_ago, "unheard": heard_ms_ago != Some(0), "counters": {},
+            "rates": {}, "streams": {}, "log": log,
+        })
+    }
+
+    /// Whether the spare "old" may be deleted through a node that has these words, and has run for so long.
+    fn may_delete_with(nodes: Vec<Value>, uptime_ms: Option<u64>) -> bool {
         let in_force = Sample::new().stream("s", &["r"]).spare("old", &["r"]).mesh();
         let mut next = Topology::clone(&in_force);
         next.extensions.spares.clear();
-        let source = json!({
-            "name": "s", "role": "source", "heard_ms_ago": 0, "unheard": false, "counters": {}, "rates": {}, "streams": {},
-            "log": { "era": 0, "seats": [], "runs": {}, "copying": copying },
-        });
-        let old = heard_ms_ago.map(|ago| json!({
-            "name": "old", "role": "keeper", "heard_ms_ago": ago, "unheard": true, "counters": {}, "rates": {}, "streams": {},
-        }));
         let status = json!({
-            "node": "s", "version": 1, "named": [], "unverifiable": [], "bad_links": [], "entry_links": [],
-            "nodes": Vec::from_iter(old.into_iter().chain([source])),
+            "node": "s", "version": 1, "named": [], "unverifiable": [], "bad_links": [], "entry_links": [], "nodes": nodes,
+            "uptime_ms": uptime_ms,
         });
         check_copies_stay(&serde_json::from_value(status).unwrap(), &in_force, &next, StreamId(0)).is_ok()
+    }
+
+    fn source(runs: Value, copying: Value) -> Value {
+        word("s", "source", Some(0), json!({ "era": 0, "seats": [], "runs": runs, "copying": copying }))
+    }
+
+    /// The same, if the source reports this, and a monitor last heard the spare so long ago.
+    fn may_delete(copying: Value, heard_ms_ago: Option<u64>) -> bool {
+        let old = heard_ms_ago.map(|ago| word("old", "keeper", Some(ago), Value::Null));
+        may_delete_with(
+            old.into_iter().chain([source(json!({ "s-k1": 1, "s-k2": 1 }), copying)]).collect(),
+            None,
+        )
+    }
+
+    #[test]
+    fn a_keeper_that_a_monitor_has_never_heard_has_stopped_only_after_a_minute_in_which_no_source_hears_it() {
+        let may_delete = |uptime_ms, runs| {
+            let nodes = vec![word("old", "keeper", None, Value::Null), source(runs, json!({ "s-k1": [] }))];
+            may_delete_with(nodes, uptime_ms)
+        };
+        assert_eq!(
+            [None, Some(2000), Some(60_000)].map(|up| may_delete(up, json!({}))),
+            [false, false, true]
+        );
+        assert!(!may_delete(Some(60_000), json!({ "old": 1 })));
+    }
+
+    #[test]
+    fn a_running_keeper_is_deleted_through_a_keeper_only_if_that_stays_and_has_all() {
+        let runs = json!({ "s-k1": 1, "s-k2": 1, "s-k3": 1 });
+        let log = json!({ "era": 0, "seats": [{ "need": 2, "runs": runs }], "runs": runs });
+        let may_delete = |via| may_delete_with(vec![word(via, "keeper", Some(0), log.clone())], None);
+        assert_eq!(["old", "s-k1"].map(may_delete), [false, true]);
     }
 
     #[test]
     fn a_running_keeper_is_deleted_only_if_each_that_copies_has_a_supplier_that_stays() {
         assert!(may_delete(json!({}), None) && may_delete(json!({ "s-k1": ["s-k2", "old"] }), None));
         assert!(!may_delete(json!({ "s-k1": ["old"] }), None) && !may_delete(json!({ "s-k1": [] }), None));
+        assert!(!may_delete(json!({ "s-k1": ["s-k2"], "s-k2": ["s-k1"] }), None));
+        assert!(!may_delete(json!({ "s-k1": ["s-k3"] }), None));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What a restart of a log would give up.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rankcast_protocol::status::{DiskStatus, Log, NodeStatus, Status};
 use rankcast_topology::{Role, StreamId, Topology, draft::Order};
 use rankcast_wire::Seq;
@@ -10,7 +10,7 @@ use super::{
     Session,
     apply::RECENT,
     order::Survey,
-    seats::{check_copies_stay, reports},
+    seats::{check_copies_stay, hears, reports},
 };
 
 /// The keepers that are heard, whether or not they can write.
@@ -22,10 +22,6 @@ fn survivors<'a>(
     let mut reports = reports(nodes, in_force, stream, RECENT);
     reports.retain(|(node, _)| node.role == Role::Keeper);
     reports
-}
-
-fn hears(log: &Log, keeper: &String) -> bool {
-    log.runs.contains_key(keeper) || log.read_only.contains(keeper)
 }
 
 /// The keepers that may be running, and whose own words only a monitor has. A spare that is heard without a seat is in reserve.
@@ -55,13 +51,16 @@ fn newest(node: &NodeStatus, stream: &str) -> Seq {
 }
 
 /// Says whether acknowledged batches may be lost. None is if every quorum had a disk that is still there.
-fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
+///
+/// An `expire_before` beyond the log's end has had no effect, and would expire all once the new era's numbers pass it.
+/// That is refused, unless the log may have lost the end for which it was meant.
+fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: StreamId) -> Result<String> {
     let (name, survivors) = (in_force.stream_name(stream), survivors(nodes, in_force, stream));
     if survivors.is_empty() {
-        return format!(
+        return Ok(format!(
             "AT RISK: this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
              given up that only keepers out of the writer's reach have."
-        );
+        ));
     }
     let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
     let is_lost = |keeper: &&String| {
@@ -78,6 +77,8 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
         true => String::new(),
         false => format!(", unless it is past retention_s and only {} holds it", unheard.join(" or ")),
     };
+    let expired = next.expire_before(stream);
+    let expires_all = expired > kept + 1 && kept > 0;
     let cause = match lost_quorum {
         Some(seats) => {
             let lost = Vec::from_iter(seats.runs.keys().filter(is_lost).cloned()).join(", ");
@@ -90,12 +91,24 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> String {
             "the keepers' disks have gone back in time".into()
         }
         None => {
-            return format!(
-                "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up{unless}."
+            ensure!(
+                !expires_all,
+                "nothing was applied: the `expire_before` of {name} is {expired}, past its last batch, {kept}, so a restart \
+                 would expire every batch. Lower it in topology.toml and apply, which may end the halt by itself"
             );
+            return Ok(format!(
+                "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up{unless}."
+            ));
         }
     };
-    format!("AT RISK: any acknowledged batch of {name} after number {kept} may be given up, as {cause}.")
+    let rest = if expires_all {
+        format!(" All others expire, as `expire_before` is {expired}.")
+    } else {
+        String::new()
+    };
+    Ok(format!(
+        "AT RISK: any acknowledged batch of {name} after number {kept} may be given up, as {cause}.{rest}"
+    ))
 }
 
 impl Session<'_> {
@@ -147,6 +160,6 @@ impl Session<'_> {
             check_copies_stay(status, &in_force, next, stream)
         })
         .await?;
-        Ok(risk(&self.nodes().await?, &in_force, stream))
+        risk(&self.nodes().await?, &in_force, next, stream)
     }
 }

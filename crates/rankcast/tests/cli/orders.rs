@@ -156,6 +156,21 @@ fn a_stream_is_not_renamed_with_its_expire_before() {
 }
 
 #[test]
+fn no_order_brings_an_expire_before_beyond_the_logs_end_into_effect() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    grid.kill("receiver-2");
+    grid.publish("b");
+    grid.edit("topology.toml", "name = \"north\"", "name = \"north\"\nexpire_before = 800");
+    grid.ok("topology apply --yes");
+    grid.fails(ORDER, "so a restart would expire every batch");
+    grid.edit("topology.toml", "expire_before = 800", "expire_before = 1");
+    grid.ok(ORDER);
+    grid.start("receiver-2");
+    grid.delivers("receiver-2", "a b");
+}
+
+#[test]
 fn a_halted_stream_shows_no_writer_though_a_keeper_without_a_seat_is_back() {
     let mut grid = Grid::running();
     grid.publish("a");

@@ -57,7 +57,9 @@ def test_an_order_does_without_a_keeper_that_the_writer_cannot_reach(grid: Grid)
     grid.kill(*LOG, "standby-1")
     cut_off_from_the_log(grid, "keeper-3")
     grid.start()
-    eventually("the far keeper", lambda: list(grid.shown("keeper-3")["log"]["runs"]) == ["keeper-3"])
+    eventually(
+        "the far keeper", lambda: list(grid.shown("keeper-3").get("log", {}).get("runs", [])) == ["keeper-3"]
+    )
     assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--writer", "source-1")
     grid.publish("second")
     assert grid.first("receiver-1") == "first"
@@ -94,8 +96,7 @@ def test_no_order_through_a_source_gives_up_a_keeper_whose_links_have_flapped(gr
         grid.start()
         time.sleep(1)
     order = grid.run("log", "restart", "north", "--yes", "--wait", "0s", "--via", "source-1")
-    with known_bug("a source takes a keeper for dead while its links are held down"):
-        assert "keeper-3 may be running" in order.stderr, order.stdout + order.stderr
+    assert "keeper-3 may be running" in order.stderr, order.stdout + order.stderr
 
 
 def test_a_site_that_is_installed_again_out_of_the_relays_reach_uses_no_number_twice(grid: Grid) -> None:

@@ -397,14 +397,6 @@ fn no_promise_breaks_with_bad_disks_and_orders_for_spares() {
     run_seeds("0..20", run_with_bad_disks);
 }
 
-/// An expected failure: see journal/bugs/log-second-order-never-opens.md. Any change may give the seed another run.
-#[test]
-#[ignore = "shows a known bug only while the seed's run stays the same"]
-#[should_panic(expected = "nothing is committed with everybody")]
-fn a_second_order_opens_its_era_after_a_first_that_named_spares() {
-    run_with_bad_disks(5_002_595);
-}
-
 /// Format 4 has neither spares nor failover, and its orders name nobody.
 #[test]
 fn no_promise_breaks_at_format_four() {

@@ -1,0 +1,15 @@
+# A damaged keeper that could not write made the log forget a request
+
+**Found by** a tester (a model) who checks a record of requests, on real processes. It came with af190967.
+
+**How it showed.** One keeper started read-only with a bad byte in its last segment, one lagged, and the sound one was 5 s late. With no order, a committed command was sent twice. If the bad byte was in the latest charter, the stream halted for good.
+
+**Cause.** A keeper that could not write went on after its salvage as soon as it heard a majority. That base lacks the damaged flights' requests, and the lagging keeper copied it.
+
+**Fix.** Only an order makes a keeper salvage. Until then its reports say how far it could, and a new era waits for that as for what a keeper knows to be committed.
+
+**Tests.** `a_damaged_keeper_that_cannot_write_makes_the_log_forget_no_request_…` failed without the fix. `an_era_waits_for_the_salvage_…` holds what the early salvage was for.
+
+**Cost.** One more field in a damaged keeper's reports. Its era may open one attempt later, about a second.
+
+**A lead that did not hold.** `make_way` frees nothing once a salvage has been adopted and not stored. But a full keeper makes way at each failed write before that, so by the time of an order it has nothing due left. This is by reading.
