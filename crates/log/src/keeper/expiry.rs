@@ -31,6 +31,8 @@ pub struct Retention {
     pub due: Seq,
     /// All below this number has expired, or this keeper has no room for it.
     pub floor: Seq,
+    /// The highest that `floor` has been in this run.
+    pub highest_floor: Seq,
     /// `floor` at recent beats, and when what is below it goes.
     lingering: VecDeque<(Time, Seq)>,
     /// The rank of its bequest at the last beat.
@@ -45,7 +47,15 @@ impl Retention {
     pub fn new(oldest: Seq, due: Seq, now: Time) -> Self {
         // A keeper that keeps restarting would otherwise never see the end of a wait.
         let lingering = [(now, oldest)].into();
-        Self { due: oldest.max(due), floor: oldest, lingering, aged: None, filled: None, wait: LEAST_WAIT }
+        Self {
+            due: oldest.max(due),
+            floor: oldest,
+            highest_floor: oldest,
+            lingering,
+            aged: None,
+            filled: None,
+            wait: LEAST_WAIT,
+        }
     }
 
     /// Lowers the floor again if the disk has ample room, so that the keeper copies what it let go.
@@ -94,6 +104,7 @@ impl Replica {
             due
         };
         (self.retention.due, self.retention.floor) = (due, floor.max(self.retention.floor).max(self.oldest));
+        self.retention.highest_floor = self.retention.highest_floor.max(self.retention.floor);
         if keeps {
             self.take_stock(bound, group, out);
         } else {

@@ -145,9 +145,12 @@ impl Replica {
 
         // A start puts the floor back to `oldest`. Nobody may wait for what it seems to have room for only since then.
         // It may as well have been copying those. So nothing expires on this guess unless the log is in fact full.
+        // Room that has come since it let batches go is no reason to wait either.
+        let is_full = self.store.bytes() >= room - room / 4;
         self.stock.guessed_floor = lacks
             .get(&floor)
-            .filter(|_| !misses.is_empty() && self.store.bytes() >= room - room / 4)
+            .map(|run| run.start..if is_full { run.end } else { run.end.min(self.retention.highest_floor) })
+            .filter(|run| !misses.is_empty() && !run.is_empty())
             .filter(|run| !self.heard_peers(now).any(|peer| self.stock.held_by(peer, 0).overlaps(run)))
             .map(|run| run.end.min(self.retention.due));
         let room = self.stock.guessed_floor.map_or(room, |_| room.min(self.store.bytes()));

@@ -687,6 +687,31 @@ fn a_larger_new_disk_does_not_wait_for_a_dead_spare_to_bring_what_its_peers_let_
     assert!(world.alarmed(KEEPER, "disk_refilled"));
 }
 
+/// Whether subscribers wait for what all keepers let go beside a dead spare, once they have room and these have restarted.
+fn waits_for_a_dead_spare(restarted: &[usize]) -> bool {
+    let (world, load) = (&mut keeping(9, 600, None), &mut Load::new());
+    let spare = world.hosts[KEEPER + 3].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![spare]));
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = Some(3_000_000));
+    load.run(30_000, world);
+    assert!(given_up(world).iter().any(|run| run.contains(&1)));
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+    restart(world, restarted);
+    load.run(15_000, world);
+    !given_up(world).iter().any(|run| run.contains(&1))
+}
+
+#[test]
+fn no_subscriber_waits_for_a_dead_spare_once_disks_that_were_full_have_room_again() {
+    assert!(!waits_for_a_dead_spare(&[]) && !waits_for_a_dead_spare(&[KEEPER]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: subscribers wait")]
+fn no_subscriber_waits_for_a_dead_spare_after_all_keepers_have_restarted_on_larger_disks() {
+    assert!(!waits_for_a_dead_spare(&KEEPERS), "known bug: subscribers wait");
+}
+
 #[test]
 fn lowering_keep_s_with_no_writer_expires_what_the_keepers_let_go() {
     let (world, _) = &mut with_an_archive();

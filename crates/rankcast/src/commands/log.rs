@@ -109,10 +109,10 @@ pub fn run(args: Args) -> Result<()> {
             .filter(|it| !founders.is_empty() && !founders.contains(it));
         left_out.for_each(|keeper| println!("  ! it does without {}", in_force.node_name(keeper)));
         let (next, deadline) = (session.agree().await?, Instant::now() + apply.wait);
-        session.desk.save(&next)?;
-        folder::replace(&session.desk.file, written.as_bytes())
-            .with_context(|| format!("cannot write {file}"))?;
-        session.hand_over(&next).await?;
+        let note_era = |desk: &Desk| {
+            folder::replace(&desk.file, written.as_bytes()).with_context(|| format!("cannot write {file}"))
+        };
+        session.hand_over_and(&next, note_era).await?;
         if order.runs.is_empty() {
             println!("Era {} begins once every listed keeper runs.", order.era);
         } else if session.await_order(&order, id, deadline).await? {

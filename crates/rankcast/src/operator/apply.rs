@@ -17,7 +17,11 @@ use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, KEY, changes, check_source_stays, review, seats::check_quorum_stays, shutting_out};
+use super::{
+    Desk, KEY, changes, check_source_stays, review,
+    seats::{check_order_can_open, check_quorum_stays},
+    shutting_out,
+};
 use crate::connect::TlsArgs;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -143,12 +147,22 @@ impl<'a> Session<'a> {
 
     /// Saves a version, and gives it to the node.
     pub async fn hand_over(&mut self, next: &Mesh) -> Result<()> {
+        self.hand_over_and(next, |_| Ok(())).await
+    }
+
+    /// The same, with something more to do once it is saved.
+    pub async fn hand_over_and(
+        &mut self,
+        next: &Mesh,
+        saved: impl FnOnce(&Desk) -> Result<()>,
+    ) -> Result<()> {
         if next.version > self.in_force.version {
             if next.format > self.in_force.format {
                 self.check_releases(next).await?;
             }
             // Saved first, so that this version's number is never signed over other contents.
             self.desk.save(next)?;
+            saved(&self.desk)?;
             self.node.apply_topology(encode(next.signed())).await?;
             // The node answers a moment before it hands the version out, and the next command must not see the last.
             for _ in 0..HANDOUT_POLLS {
@@ -254,6 +268,7 @@ impl<'a> Session<'a> {
         let kept = self.desk.left_by_merges(&in_force, next.version)?;
         let streams = || in_force.streams.keys().filter(goes_on);
         self.check_status(Instant::now() + RECENT, |status| {
+            in_force.streams.keys().try_for_each(|&id| check_order_can_open(status, &in_force, next, id))?;
             streams().try_for_each(|&id| check_quorum_stays(status, &kept, next, id))
         })
         .await

@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State, Status};
 use rankcast_topology::{Format, Role, StreamId, Topology, majority_of};
 
+use super::apply::RECENT;
+
 const STOPPED: Duration = Duration::from_secs(60);
 
 /// The words of a stream's sources and keepers that are no older than `age`, freshest first.
@@ -97,6 +99,29 @@ pub fn check_quorum_stays(
         );
     }
     check_copies_stay(status, in_force, next, stream)
+}
+
+/// Refuses a new order that names a keeper's earlier run. It would end the log's era, and open none.
+pub fn check_order_can_open(
+    status: &Status,
+    in_force: &Topology,
+    next: &Topology,
+    stream: StreamId,
+) -> Result<()> {
+    let reports = reports(&status.nodes, in_force, stream, RECENT);
+    let reached = reports.iter().map(|(_, log)| log.era).fold(in_force.streams[&stream].era, u16::max);
+    let order = next.streams.get(&stream).filter(|it| it.era > reached).and_then(|_| next.order(stream));
+    for (&keeper, &named) in order.iter().flat_map(|order| &order.seats) {
+        let name = in_force.node_name(keeper);
+        let now = reports.iter().find_map(|(_, log)| log.runs.get(&name));
+        ensure!(
+            named.zip(now).is_none_or(|(named, &now)| named == now),
+            "nothing was applied: {name} has restarted since the order for stream {0} was made, so that would halt it. Run \
+             `rankcast log restart {0}` again, or go back to the version in force if the log needs no restart",
+            in_force.stream_name(stream)
+        );
+    }
+    Ok(())
 }
 
 /// Whether a monitor has missed a keeper for too long for that to be a passing outage. No other node can tell.

@@ -157,6 +157,17 @@ impl Session<'_> {
                     );
                 }
             }
+            // What they commit until the order reaches them would be lost.
+            for seats in heard.iter().flat_map(|(_, log)| &log.seats) {
+                let writes = |keeper: &&String| heard.iter().any(|(node, log)| node.name == **keeper && log.runs.contains_key(*keeper));
+                let left_out = Vec::from_iter(seats.runs.keys().filter(writes).filter(|it| !is_awaited(it)).cloned());
+                ensure!(
+                    left_out.len() < seats.need,
+                    "nothing was applied: {} can go on committing batches that the restarted log would lack. Keep them \
+                     among the stream's keepers or spares, within reach of the writer, or stop them first",
+                    left_out.join(", ")
+                );
+            }
             check_copies_stay(status, &in_force, next, stream)
         })
         .await?;

@@ -135,6 +135,49 @@ fn no_order_gives_up_what_a_running_keeper_holds() {
 }
 
 #[test]
+fn no_order_deletes_keepers_that_can_go_on_committing_without_the_others() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    for keeper in ["keeper-1", "keeper-2"] {
+        let new = keeper.replace("keeper", "new");
+        let keys = [format!("keygen show {keeper}"), format!("keygen node {new}")].map(|it| grid.ok(&it));
+        grid.write(
+            "topology.toml",
+            grid.read("topology.toml").replace(keys[0].trim(), keys[1].trim()).replace(keeper, &new),
+        );
+    }
+    grid.fails("log restart north --yes --wait 0s", "keeper-1, keeper-2 can go on committing");
+    grid.kill("keeper-1");
+    grid.ok("log restart north --yes --wait 0s");
+}
+
+#[test]
+fn an_order_is_not_applied_once_a_keeper_that_it_names_has_restarted() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    let line = grid.ok("log restart north --print");
+    grid.edit("topology.toml", "era = 0\n", &format!("era = 0\n{line}"));
+    grid.kill("keeper-1");
+    grid.start("keeper-1");
+    let refusal = || grid.run("topology apply", b"").err;
+    eventually("the refusal", || refusal().contains("keeper-1 has restarted since"));
+    grid.publish("b");
+}
+
+#[test]
+fn an_order_that_is_refused_for_its_format_leaves_nothing_signed() {
+    let mut grid = at_format_four();
+    grid.edit("topology.toml", "format = 4", "format = 5");
+    grid.start_all();
+    eventually("format 5", || grid.run("topology apply --yes", b"").status.success());
+    grid.edit("topology.toml", "format = 5", "format = 6");
+    let files = || ["topology.toml", "topology.signed"].map(|file| fs::read(grid.path(file)).unwrap());
+    let before = files();
+    grid.fails(&format!("{ORDER} --via source-1"), "only a monitor knows whether every node is upgraded");
+    assert!(files() == before);
+}
+
+#[test]
 fn no_keeper_is_deleted_through_a_node_that_knows_no_seats() {
     let grid = Grid::running();
     let keys = ["keygen show keeper-3", "keygen node new"].map(|it| grid.ok(it));
