@@ -37,6 +37,10 @@ impl Draft {
         let known = before.clone().flat_map(|t| &t.nodes).map(|(id, node)| (&node.name, id.0));
         let format =
             self.format.unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE)));
+        if format < Format::Five && previous.is_some_and(Topology::records_badges) {
+            let cause = "it must be 5 or 6, or receivers that have had new keys would miss batches that are addressed to them";
+            return Err(Mistake::at("format", None)(cause.into()));
+        }
         let named = before.clone().filter(|_| format >= Format::Six).flat_map(|t| self.new_log_members(t));
         let known = known.chain(named.map(|(id, name)| (name, id.0)));
         let nodes = Names::assign("node", self.nodes.iter().map(|n| &n.name), known, unused.0.0, MAX_NODES)?;

@@ -40,6 +40,9 @@ pub struct Identities {
     /// The receivers that have been given another receiver's key, each with the last version that did so.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     replaced: BTreeMap<NodeId, u64>,
+    /// Its format is 5, and has been 6. Badges are still recorded, for the batches of that time.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_lowered: bool,
     /// Where batches from beyond a fork are judged: the first counted id that no rival version has given out.
     #[serde(skip)]
     unused_by_rivals: Option<NodeId>,
@@ -66,10 +69,15 @@ struct Member {
 }
 
 impl Topology {
-    /// A receiver's badge. Below format 6, it lasts only as long as the key.
+    /// A receiver's badge. Until format 6, it lasts only as long as the key.
     pub fn badge(&self, id: NodeId) -> Option<Badge> {
         let node = self.nodes.get(&id).filter(|node| node.role == Role::Receiver)?;
         Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
+    }
+
+    /// Whether some receiver's badge is not the start of its present key.
+    pub(crate) fn records_badges(&self) -> bool {
+        !self.extensions.identities.badges.is_empty()
     }
 
     /// Its receivers, by their badges.
@@ -189,13 +197,17 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         note_former(&mut former, member.id, Some(member.badge));
     }
     pass_badges(&before, &mut now, former.values().flatten().copied());
-    let is_recorded = |member: &&Member| member.is_badged && member.badge != Badge::of(member.key.0);
+    let was_badged = previous.format >= Format::Six || previous.extensions.identities.is_lowered;
+    let is_lowered = was_badged && topology.format == Format::Five;
+    let is_recorded =
+        |member: &&Member| (member.is_badged || is_lowered) && member.badge != Badge::of(member.key.0);
     // Below format 6 new batches have only ids, so those that are in use must count.
     let has_room = |(_, id): &(NodeId, NodeId)| {
         topology.format >= Format::Six
             || (topology.format == Format::Five && !topology.nodes.contains_key(id))
     };
     topology.extensions.identities = Identities {
+        is_lowered,
         unused_by_rivals: None,
         badges: now.iter().filter(is_recorded).map(|member| (member.id, member.badge)).collect(),
         doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Hash, NodeId, Past, PublicKey, StreamId, Topology, era, handover};
+use crate::{Format, Hash, NodeId, Past, PublicKey, Role, StreamId, Topology, era, handover};
 
 /// Far more versions than anybody signs without applying one, in about a kilobyte.
 const MAX_ANCESTORS: usize = 32;
@@ -142,6 +142,28 @@ impl Topology {
         past.former_operators.extend(handover::all_operators(other));
         past.ancestors.extend(theirs.ancestors.iter().copied().chain([self, other].map(Self::as_ancestor)));
         base
+    }
+
+    /// The stand-in on which this side's operators sign a merge.
+    pub fn base_of_merge(&self, other: &Self) -> Self {
+        if !self.yields_to(other) {
+            return self.merged_with(other);
+        }
+        let mut base = other.merged_with(self);
+        base.additions.past.former_operators.extend(&other.operators);
+        (base.operators, base.signer) = (self.operators.clone(), self.signer);
+        base.extensions.failover = self.extensions.failover;
+        base
+    }
+
+    /// Whether a merge should be built on the `other` side. Only the side that it is built on keeps the ids of what it alone has
+    /// added, and a stream with a new id has lost its batches. Below format 6, so may one whose log's members get new ones.
+    pub fn yields_to(&self, other: &Self) -> bool {
+        let is_own_member = |(&id, node): (&NodeId, &crate::Node)| {
+            matches!(node.role, Role::Source | Role::Keeper) && !other.has_given_out(id)
+        };
+        other.streams.keys().any(|&id| id >= self.unused.2)
+            && (self.format >= Format::Six || !self.nodes.iter().any(is_own_member))
     }
 
     /// Whether the two differ in nothing but their places in the line of versions.

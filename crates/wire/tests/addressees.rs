@@ -248,6 +248,22 @@ fn at_format_5_a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_
 }
 
 #[test]
+fn a_receiver_keeps_its_commands_through_new_keys_before_and_while_the_format_is_lowered() {
+    let (mut sample, mut mesh) = first(Format::Six, 1);
+    let (to, _) = address(&mesh, "x0");
+    for (format, key) in [(Format::Six, "a"), (Format::Five, "a"), (Format::Five, "b"), (Format::Six, "b")] {
+        sample.draft.format = Some(format);
+        sample.draft.nodes.last_mut().unwrap().key = Sample::key(key).public().to_string();
+        mesh = sign(&sample, Some(&mesh));
+        assert_eq!(to.include(mesh.node_named("x0").unwrap(), &mesh), Some(true), "{format:?}, {key}");
+    }
+    sample.draft.format = Some(Format::Four);
+    sample.draft.nodes.last_mut().unwrap().groups.clear();
+    let refusal = sample.draft.sign(Some(&mesh), &Sample::key("operator")).unwrap_err();
+    assert!(refusal.cause.contains("have had new keys"), "{}", refusal.cause);
+}
+
+#[test]
 fn a_rekeyed_receiver_at_format_5_does_not_pass_over_its_batch_from_format_6() {
     let (mut sample, base) = first(Format::Five, 1);
     let mut raised = sample.clone();

@@ -132,7 +132,7 @@ fn show_renewed(side: &Topology, merged: &Topology) {
     }
     for (&id, stream) in &side.streams {
         if merged.stream_named(&stream.name).is_some_and(|now| now != id) {
-            println!("  ! stream {} starts anew, in a later era", stream.name);
+            println!("  ! stream {} starts anew, in a later era, and its batches are given up", stream.name);
         } else if merged.streams.get(&id).is_some_and(|now| now.era > stream.era) {
             println!(
                 "  ! stream {0} gets a later era: if it halts, run `rankcast log restart {0}`",

@@ -181,7 +181,7 @@ impl Desk {
             let own = previous.filter(|own| own.deployment == other.deployment);
             let own =
                 own.ok_or_else(|| anyhow!("no version of deployment {} is signed here", other.deployment))?;
-            previous = Some(own.merged_with(other));
+            previous = Some(own.base_of_merge(other));
         }
         let signed = self.draft()?.sign(previous.as_ref(), &folder::read_key(&key)?);
         let signed = signed.map_err(|mistake| mistake.locate(&self.text))?;
@@ -231,9 +231,10 @@ impl Desk {
             .collect()
     }
 
-    /// Keeps the `other` side of a merge, which shows `apply` what the merge gives up on purpose.
+    /// Keeps the side that a merge was not built on, which shows `apply` what the merge gives up on purpose.
     pub fn note_merge(&self, merged: &Mesh, other: &Mesh) -> Result<()> {
-        Ok(folder::write_topology(&self.history.other_side_file(merged.version), other)?)
+        let side = self.signed.as_ref().filter(|own| own.yields_to(other)).unwrap_or(other);
+        Ok(folder::write_topology(&self.history.other_side_file(merged.version), side)?)
     }
 
     /// Keeps a signed version beside the file, and in the history with the one that it was made from. A node's folder

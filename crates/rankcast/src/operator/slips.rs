@@ -1,5 +1,5 @@
-//! A version is built on the last that was signed, and keeps its new ids, its eras and its revocations. So a mistake
-//! that was signed and never applied outlasts its correction in `topology.toml`.
+//! A version is built on the last that was signed, and keeps its new ids, its eras, its revocations, its expiries
+//! and its format. So a mistake that was signed and never applied outlasts its correction in `topology.toml`.
 
 use anyhow::{Result, ensure};
 use rankcast_topology::{Mesh, Topology};
@@ -12,7 +12,16 @@ impl Desk {
         let (asked, kept) = (self.compile(Some(in_force))?, self.left_by_merges(in_force, next.version)?);
         let renewed = changes::renewed(&kept, next).into_iter();
         let mut harms = Vec::from_iter(renewed.map(|thing| format!("{thing} would be added anew")));
+        if next.format > asked.format.max(kept.format) {
+            harms.push(format!("the format would be {}", u8::from(next.format)));
+        }
         for (id, stream) in &next.streams {
+            let expired = next.expire_before(*id);
+            if kept.streams.contains_key(id)
+                && expired > asked.expire_before(*id).max(kept.expire_before(*id))
+            {
+                harms.push(format!("stream {} would expire its batches before {expired}", stream.name));
+            }
             let Some((asked, before)) = asked.streams.get(id).zip(kept.streams.get(id)) else { continue };
             if stream.era > asked.era.max(before.era) {
                 harms.push(format!("stream {} would go to era {}", stream.name, stream.era));

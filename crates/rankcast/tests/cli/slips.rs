@@ -87,6 +87,92 @@ fn no_format_lets_a_corrected_slip_through() {
 }
 
 #[test]
+fn an_expiry_or_a_format_that_was_signed_and_taken_out_again_does_not_come_into_force() {
+    let grid = monitor_at(5);
+    for (harm, old, new) in [
+        ("north would expire its batches before 9", "era = 0", "era = 0\nexpire_before = 9"),
+        ("the format would be 6", "\nt = 4", "\nt = 4\nformat = 6"),
+    ] {
+        grid.write("topology.toml", grid.read("topology.toml").replace("\nformat = 5", ""));
+        sign_and_correct(&grid, |grid| grid.edit("topology.toml", old, new));
+        grid.fails(APPLY_NOW, harm);
+        go_back(&grid);
+        let report = grid.ok(APPLY_NOW);
+        assert!(!report.contains(['+', '~', '!']), "{report}");
+    }
+}
+
+/// Adds a stream with a log of its own to a desk's file.
+fn add_stream(grid: &Grid, file: &str, name: &str) {
+    let members = ["source", "k1", "k2", "k3"].map(|it| format!("{name}-{it}"));
+    let (sources, keepers) = members.split_at(1);
+    let mut text = grid.read(file);
+    text +=
+        &format!("\n[[stream]]\nname = {name:?}\nsources = {sources:?}\nkeepers = {keepers:?}\nrate = 20\n");
+    for (at, node) in members.iter().enumerate() {
+        grid.run(&format!("keygen node {node}"), b"");
+        let (key, role) =
+            (grid.ok(&format!("keygen show {node}")), if at == 0 { "source" } else { "keeper" });
+        let (key, address) = (key.trim(), format!("127.0.9.{}:{}", name.as_bytes()[0], 7000 + at));
+        text +=
+            &format!("[[node]]\nname = {node:?}\nrole = {role:?}\nkey = {key:?}\naddress = {address:?}\n");
+        for other in members[..at].iter().map(String::as_str).chain(["relay-1"]) {
+            text += &format!("[[link]]\nname = '{node}--{other}'\nends = [{node:?}, {other:?}]\n");
+        }
+    }
+    grid.write(file, text);
+}
+
+/// What the merge of a fork says, if the side in force has added the stream `south`, and bob's has done this.
+fn merge_with_a_new_stream(format: u8, desk: &str, at_bob: impl Fn(&Grid, &str)) -> String {
+    let grid = monitor_at(format);
+    second_desk(&grid);
+    add_stream(&grid, "topology.toml", "south");
+    grid.ok(APPLY_NOW);
+    at_bob(&grid, "bob/topology.toml");
+    grid.ok("topology sign bob");
+    at_bob(&grid, "topology.toml");
+    grid.write("bob/topology.toml", grid.read("topology.toml"));
+    let other = if desk == "bob" { "." } else { "bob" };
+    grid.ok(&format!("topology sign {desk} --merge {other}/topology.signed"))
+        + &grid.ok(&format!("{APPLY_NOW} --via monitor {desk}"))
+}
+
+#[test]
+fn a_merge_from_either_side_keeps_a_stream_that_one_has_added() {
+    for (format, desk) in [(5, "."), (5, "bob"), (6, "."), (6, "bob")] {
+        let report =
+            merge_with_a_new_stream(format, desk, |grid, file| grid.edit(file, "rate = 2000", "rate = 1000"));
+        assert!(!report.contains("anew"), "{report}");
+    }
+}
+
+#[test]
+fn a_merge_keeps_the_other_sides_new_stream_though_its_own_side_has_a_new_operator() {
+    let grid = monitor_at(6);
+    second_desk(&grid);
+    add_stream(&grid, "topology.toml", "south");
+    grid.ok(APPLY_NOW);
+    let [old, new] =
+        ["show operator.key", "operator bob/next.key"].map(|it| grid.ok(&format!("keygen {it}")));
+    let both = format!("{}\", \"{}", old.trim(), new.trim());
+    grid.edit("bob/topology.toml", old.trim(), &both);
+    grid.ok("topology sign bob");
+    grid.write("bob/topology.toml", grid.read("topology.toml").replace(old.trim(), &both));
+    grid.fails("topology sign bob --key bob/next.key --merge topology.signed", "an operator's on both sides");
+    let report = grid.ok("topology sign bob --merge topology.signed")
+        + &grid.ok(&format!("{APPLY_NOW} --via monitor bob"));
+    assert!(!report.contains("anew"), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: both streams have one id")]
+fn a_merge_keeps_the_streams_that_each_side_has_added() {
+    let report = merge_with_a_new_stream(6, "bob", |grid, file| add_stream(grid, file, "west"));
+    assert!(!report.contains("starts anew"), "known bug: both streams have one id");
+}
+
+#[test]
 fn a_machine_that_has_never_seen_a_slip_does_not_let_it_through() {
     let grid = monitor_at(5);
     second_desk(&grid);
