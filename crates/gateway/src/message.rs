@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::asdu::Asdu;
 
 /// The name under which an RTU's gateway reads and replies.
-pub const CONSUMER: &str = "iec104";
+pub const CONSUMER: &str = rankcast_client::GATEWAY_CONSUMER;
 /// How long an RTU has to confirm a command, which is as long as masters usually wait, and then to terminate it, which is
 /// enough for a motor-driven disconnector.
 pub const TO_CONFIRM: Duration = Duration::from_secs(10);

@@ -200,13 +200,14 @@ fn check_starts(
     Feed::check(node, &starts, wait_for_missing).map_err(subscribe::status)
 }
 
-/// The streams that a request starts at `now`.
+/// The streams that a request starts at `now`, unless it is a gateway's.
 pub fn from_now(first: &proto::SubscribeRequest) -> BTreeSet<String> {
     let now = |start: &proto::Start| match &start.kind {
         Some(start::Kind::Now(stream)) => Some(stream.clone()),
         _ => None,
     };
-    first.starts.iter().filter_map(now).collect()
+    let is_gateway = first.holder.as_ref().is_some_and(|it| it.name == rankcast_client::GATEWAY_CONSUMER);
+    first.starts.iter().filter(|_| !is_gateway).filter_map(now).collect()
 }
 
 /// Holds a new consumer's beginning in one of these streams back until it is on the disk. If it were lost, the next start

@@ -36,6 +36,9 @@ const ORIGINS: usize = 16;
 /// A program may read so many runs of others' batches ahead of its acknowledgements, which then still pass each.
 const PASSED_RUNS: usize = 4096;
 
+/// The consumer that an RTU's gateway is. It has no use for batches from before it started, so it begins at `now` even
+/// where a receiver cannot save that place.
+pub const GATEWAY_CONSUMER: &str = "iec104";
 /// The largest reply.
 pub const MAX_REPLY_BYTES: usize = 4096;
 

@@ -15,7 +15,7 @@ mod standings;
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 pub use self::{
-    consumer::{Consumer, MAX_REPLY_BYTES},
+    consumer::{Consumer, GATEWAY_CONSUMER, MAX_REPLY_BYTES},
     ledger::Mark,
 };
 use self::{

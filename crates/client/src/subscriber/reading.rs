@@ -3,7 +3,11 @@
 //! A receiver that is cut off still answers, and looks like one whose source is dead. So a silent stream tries the
 //! other receivers in turn. If other streams are heard, it does so in a call of its own, and they stay as they are.
 
-use std::{collections::VecDeque, pin::Pin, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    pin::Pin,
+    time::Duration,
+};
 
 use tokio::time::{Instant, timeout};
 
@@ -34,6 +38,8 @@ pub(super) struct Reading {
     warned: bool,
     call: Call,
     homing: Homing,
+    /// The streams that have just been found live at the first receiver.
+    live_at_home: Option<BTreeSet<String>>,
     /// Events of the subscriber's own making.
     notices: VecDeque<Event>,
 }
@@ -69,18 +75,19 @@ impl Reading {
             warned: false,
             call: Call::Due(Instant::now()),
             homing: Homing::default(),
+            live_at_home: None,
             notices: VecDeque::new(),
         }
     }
 
     /// One for another stream at the same receivers, which no refusal to open ends.
     pub fn optional(&self, cursor: Cursor) -> Self {
-        Self { is_optional: true, ..self.beside(cursor) }
+        Self { is_optional: true, ..self.beside(vec![cursor]) }
     }
 
-    /// One for another of the subscriber's streams.
-    fn beside(&self, cursor: Cursor) -> Self {
-        let (alone, consumer) = (Self::new(self.receivers.clone(), vec![cursor]), self.consumer.clone());
+    /// One for others of the subscriber's streams.
+    fn beside(&self, cursors: Vec<Cursor>) -> Self {
+        let (alone, consumer) = (Self::new(self.receivers.clone(), cursors), self.consumer.clone());
         Self { headers: self.headers, timely: self.timely, consumer, several: true, accepted: true, ..alone }
     }
 
@@ -90,7 +97,7 @@ impl Reading {
             if let Some(notice) = self.notices.pop_front() {
                 return Ok(Step::Event(notice));
             }
-            if let Some(split) = self.move_on() {
+            if let Some(split) = self.go_home().or_else(|| self.move_on()) {
                 return Ok(Step::Split(split));
             }
             self.open_if_due()?;
@@ -186,8 +193,7 @@ impl Reading {
         if let Call::Opening(opening) = &mut self.call {
             self.call = Call::Open(Box::new(opening.await?));
             (self.accepted, self.refusals, self.warned) = (true, 0, false);
-            let home = self.receivers.all().first().filter(|_| self.receivers.place() > 0);
-            self.homing.watch(home, self.cursors.iter().map(|cursor| cursor.start.stream()));
+            self.watch_home();
         }
         let Call::Open(intake) = &mut self.call else { unreachable!("a call that is due is opened first") };
         Ok(intake)
@@ -200,9 +206,8 @@ impl Reading {
         let Call::Open(intake) = &mut self.call else { unreachable!("it has just opened") };
         tokio::select! {
             biased;
-            () = self.homing.due() => {
-                self.receivers.go_to(0);
-                self.call_again();
+            live = self.homing.due() => {
+                self.live_at_home = Some(live);
                 Ok(None)
             }
             event = intake.next(batches, live) => self.take(event?),
@@ -258,6 +263,27 @@ impl Reading {
         patience
     }
 
+    fn watch_home(&mut self) {
+        let home = self.receivers.all().first().filter(|_| self.receivers.place() > 0);
+        self.homing.watch(home, self.cursors.iter().map(|cursor| cursor.start.stream()));
+    }
+
+    /// Takes the streams that are live at the first receiver back there. Any others stay, in a call of their own.
+    fn go_home(&mut self) -> Option<Self> {
+        let live = self.live_at_home.take()?;
+        let is_live = |cursor: &Cursor| live.contains(cursor.start.stream());
+        if !self.cursors.iter().any(is_live) {
+            // Those have gone their own way meanwhile.
+            self.watch_home();
+            return None;
+        }
+        self.call_again();
+        let staying = Vec::from_iter(self.cursors.extract_if(.., |cursor| !is_live(cursor)));
+        let split = (!staying.is_empty()).then(|| self.beside(staying));
+        self.receivers.go_to(0);
+        split
+    }
+
     /// Sends a stream on to the next receiver, if this one has said for long enough that it has nothing of it.
     fn move_on(&mut self) -> Option<Self> {
         let Call::Open(intake) = &mut self.call else { return None };
@@ -271,7 +297,7 @@ impl Reading {
         }
         let cursor = self.cursors.remove(index);
         intake.leave(cursor.start.stream());
-        let mut split = self.beside(cursor);
+        let mut split = self.beside(vec![cursor]);
         split.try_next();
         Some(split)
     }

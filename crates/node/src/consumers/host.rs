@@ -10,11 +10,19 @@ pub(super) struct Host {
     id: NodeId,
     badge: Option<Badge>,
     replaced_in: u64,
+    /// The id that it had before any new name, under which its answers are kept.
+    first_id: Option<NodeId>,
 }
 
 impl Host {
-    pub fn new(mesh: &Mesh, id: NodeId) -> Self {
-        Self { id, badge: mesh.badge(id), replaced_in: mesh.replaced_in(id) }
+    /// The folder was last the `earlier` receiver's.
+    pub fn new(mesh: &Mesh, id: NodeId, earlier: Option<Self>) -> Self {
+        let me = Self { id, badge: mesh.badge(id), replaced_in: mesh.replaced_in(id), first_id: None };
+        Self { first_id: earlier.filter(|_| me.is_same_as(earlier)).map(Self::first_id), ..me }
+    }
+
+    pub fn first_id(self) -> NodeId {
+        self.first_id.unwrap_or(self.id)
     }
 
     /// A new key keeps the id, and a new name keeps the badge. A file of release 0.5.0 names no `earlier` receiver.

@@ -100,19 +100,19 @@ impl Store {
 pub(crate) fn load(shared: &Shared) {
     shared.consumers.started.get_or_init(crate::now);
     let mesh = lock(&shared.view).mesh.clone();
-    let streams = mesh.streams.keys().copied().filter(|&it| mesh.receiver_key(it, shared.node).is_some());
-    shared
-        .consumers
-        .answers
-        .get_or_init(|| Answers::load(&shared.folder, (mesh.deployment, shared.node), streams));
     if mesh.nodes[&shared.node].role == Role::Receiver {
         reserve(&shared.folder);
     }
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
     let names = names::load(&shared.folder);
-    let me = *shared.consumers.host.get_or_init(|| Host::new(&mesh, shared.node));
-    match read.and_then(|_| file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
+    let contents = read.and_then(|_| file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged")));
+    let earlier = contents.as_ref().ok().and_then(|contents| contents.host);
+    let me = *shared.consumers.host.get_or_init(|| Host::new(&mesh, shared.node, earlier));
+    let streams = mesh.streams.keys().copied().filter(|&it| mesh.receiver_key(it, shared.node).is_some());
+    let answers = || Answers::load(&shared.folder, (mesh.deployment, me.first_id()), streams);
+    shared.consumers.answers.get_or_init(answers);
+    match contents {
         Ok(file::Contents { mut consumers, host }) => {
             if !me.is_same_as(host) {
                 consumers.iter_mut().for_each(|consumer| consumer.taken.clear());

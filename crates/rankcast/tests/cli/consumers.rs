@@ -479,3 +479,13 @@ fn a_power_cut_leaves_no_first_lines_of_a_batch_in_the_output() {
     assert!(subscribe(" --count 2").wait().success());
     assert_eq!(grid.read("out"), "one\ntwo\nthree\nfour\nfive\n");
 }
+
+#[test]
+fn the_gateways_consumer_begins_at_now_though_its_receiver_cannot_save() {
+    let grid = running();
+    fs::create_dir(grid.path("receiver-1/.consumers.new")).unwrap();
+    let _consumer = spawn(&grid, "subscribe receiver-1 --consumer iec104 --from now --exec ./act");
+    eventually("its beginning", || grid.read("notices").contains("begins at"));
+    grid.publish("a");
+    await_acted(&grid, "a");
+}

@@ -160,6 +160,27 @@ async fn a_wait_follows_a_receiver_that_is_renamed_and_whose_name_becomes_anothe
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_reply_outlasts_its_receivers_new_names() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    for (old, new) in [("\"receiver-2\"", "\"second\""), ("\"second\"", "\"third\"")] {
+        grid.ok("subscribe receiver-2 --consumer c --exec cat --reply --count 1");
+        grid.kill("receiver-2");
+        for file in ["topology.toml", "receiver-2/node.toml"] {
+            grid.write(file, grid.read(file).replace(old, new));
+        }
+        grid.ok("topology apply --yes --wait 0s --via source-1");
+        std::fs::copy(grid.path("topology.signed"), grid.path("receiver-2/topology.signed")).unwrap();
+        grid.start("receiver-2");
+        grid.publish("b");
+    }
+    for (seq, payload) in [(1, "a"), (2, "b")] {
+        let replies = confirmer(&grid).replies(seq, &Wait::of(["third"]).timeout(PATIENCE)).await;
+        assert_eq!(replies.unwrap()[0].payload, payload);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_standby_with_an_old_topology_refuses_no_wait_while_the_writer_is_away() {
     let mut grid = Grid::running();
     grid.publish("a");

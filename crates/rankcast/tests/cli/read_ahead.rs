@@ -160,6 +160,41 @@ fn a_consumer_goes_back_to_its_first_receiver_and_gets_the_commands_for_that_one
     });
 }
 
+#[test]
+fn a_stream_goes_back_to_the_first_receiver_though_another_is_dead_or_not_taken_there() {
+    for is_dead in [true, false] {
+        let mut grid = crate::outages::two_streams();
+        if !is_dead {
+            grid.edit(
+                "topology.toml",
+                "name = \"receiver-1\"\n",
+                "name = \"receiver-1\"\ntakes = [\"north\"]\n",
+            );
+            grid.ok("topology apply --yes --all --wait 50s");
+        }
+        grid.kill("receiver-1");
+        grid.write("ran", "");
+        let _consumer =
+            spawn(&grid, "subscribe receiver-1 --fallback receiver-2 --consumer c --exec cat>>ran");
+        grid.pipe("publish source-2 --timeout 50s", b"first");
+        eventually("a batch at the fallback", || grid.read("ran") == "first");
+        if is_dead {
+            grid.kill("source-2");
+        }
+        grid.start("receiver-1");
+        eventually("a command of its own", || {
+            grid.pipe("publish source-1 --to receiver-1 --timeout 50s", b"own");
+            grid.read("ran").contains("own")
+        });
+        if is_dead {
+            grid.start("source-2");
+        }
+        grid.pipe("publish source-2 --timeout 50s", b"second");
+        eventually("the other stream", || grid.read("ran").contains("second"));
+        assert_eq!(grid.read("ran").replace("own", ""), "firstsecond");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_bare_position_that_the_log_passes_while_its_receiver_is_down_is_refused_and_a_good_one_is_not() {
     let mut grid = Grid::running();

@@ -26,7 +26,7 @@ pub(super) struct Readers {
     read: RangeSet<Seq>,
     /// What none has read, and one was given a gap for.
     gapped: RangeSet<Seq>,
-    /// What none has read, and one has joined past. It counts again once there is no subscriber.
+    /// What none has read, and one has joined past. It counts again once there is no subscriber, or one resumes past it.
     joined_past: RangeSet<Seq>,
     /// If this receiver has taken another's name: in which version, and a number from which it has had that name.
     /// A position may have passed earlier batches over, as they were not for the name that it had then.
@@ -61,11 +61,11 @@ impl Readers {
 
     /// Takes the subscriptions as they stand, and the end of what has been received. Returns whether anything has changed.
     pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>, received: Seq) -> bool {
-        let (mut needed, mut has_moved) = (None, false);
+        let (mut needed, mut has_moved, mut hindmost, mut resumed) = (None, false, Seq::MAX, 0);
         for (ticket, seqs, is_resumed, skipped) in handed {
             let reader = self.by_ticket.entry(ticket).or_default();
             let reached = reader.next.map_or(seqs.end, |next| next.min(seqs.end));
-            needed = needed.max(Some(reached));
+            (needed, hindmost) = (needed.max(Some(reached)), hindmost.min(reached));
             if reached <= reader.entered || reached < seqs.start {
                 continue;
             }
@@ -74,6 +74,7 @@ impl Readers {
                 skip(&mut self.gapped, &self.read, 0..seqs.start.min(self.renamed.1));
                 let end = self.read.last().map_or(0, |last| last.end);
                 self.read.extend(some(end..seqs.start));
+                resumed = resumed.max(seqs.start);
             } else if entered == 0 {
                 skip(&mut self.joined_past, &self.read, self.counted..seqs.start);
             }
@@ -83,6 +84,8 @@ impl Readers {
             }
             has_moved = true;
         }
+        // It may be the one that joined past them, so a slower subscriber still holds its batches back.
+        some(0..resumed.min(hindmost)).into_iter().for_each(|seqs| self.joined_past.remove(seqs));
         if needed.is_none() {
             self.joined_past.clear();
         }
@@ -172,6 +175,24 @@ mod tests {
         let (mut readers, none) = (Readers::default(), RangeSet::new());
         let all = [(1, 1..2, false, &none), (2, 4..6, false, &none), (3, 6..6, false, &none)];
         (1..=3).for_each(|count| _ = readers.follow(all.iter().take(count).cloned(), 6));
+        assert_eq!(had(&readers), [1, 4, 5]);
+    }
+
+    #[test]
+    fn a_subscriber_that_joins_past_a_batch_keeps_no_other_from_resuming_past_it() {
+        let (mut readers, none) = (Readers::default(), RangeSet::new());
+        let all = [(1, 4..6, false, &none), (2, 4..4, true, &none)];
+        (1..=2).for_each(|count| _ = readers.follow(all.iter().take(count).cloned(), 0));
+        assert_eq!(had(&readers), [1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn one_that_joined_past_a_slower_subscriber_confirms_nothing_more_by_resuming() {
+        let (mut readers, none) = (Readers::default(), RangeSet::new());
+        let slow = (1, 1..2, false, &none);
+        readers.follow([slow.clone()].into_iter(), 6);
+        readers.follow([slow.clone(), (2, 4..6, false, &none)].into_iter(), 6);
+        readers.follow([slow, (3, 6..6, true, &none)].into_iter(), 6);
         assert_eq!(had(&readers), [1, 4, 5]);
     }
 
