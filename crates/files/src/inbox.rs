@@ -115,7 +115,7 @@ impl Inbox {
             Err("a folder has its name".into())
         } else if has_hash(draft)? {
             let file = File::open(draft)?;
-            let permissions = take_rights(&file, &path);
+            let permissions = take_rights(&file, &path).or_else(|| self.take_usual_rights(&file));
             file.sync_all()?;
             let renamed = fs::rename(draft, &path);
             _ = permissions.map(|permissions| file.set_permissions(permissions));
@@ -131,6 +131,15 @@ impl Inbox {
         sync(&self.folder)?;
         let unfitting = self.unfitting.remove(draft);
         Ok(verdict.map_err(|why| unfitting.map_or(why, |error| error.to_string())))
+    }
+
+    /// Gives a private draft, whose file has gone meanwhile, the rights of any new file in this folder.
+    fn take_usual_rights(&self, draft: &File) -> Option<Permissions> {
+        draft.metadata().ok().filter(|draft| draft.mode() & 0o777 == PRIVATE)?;
+        let model = self.folder.join(DRAFT);
+        let permissions = File::create(&model).ok().and_then(|_| take_rights(draft, &model));
+        _ = fs::remove_file(model);
+        permissions
     }
 
     /// Removes each draft that `is_dead`, given the piece at which it last grew. Another user's may have to stay.

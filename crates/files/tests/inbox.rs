@@ -117,3 +117,16 @@ fn a_step_of_the_wall_clock_removes_no_draft_that_is_growing() {
     fs::File::open(&draft).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     assert_eq!([&pieces("other", 1)[0], &batches[1]].map(take), [Some(Ok(())), Some(Ok(()))]);
 }
+
+#[test]
+fn a_file_whose_former_one_is_taken_away_meanwhile_has_the_rights_of_a_new_file() {
+    let (inbox, batches) = (tempdir().unwrap(), pieces("settings", 100_000));
+    let path = inbox.path().join("settings");
+    fs::write(&path, "former").unwrap();
+    let usual = path.metadata().unwrap().permissions();
+    receive(inbox.path(), &batches[..1]);
+    fs::remove_file(&path).unwrap();
+    assert_eq!(receive(inbox.path(), &batches[1..]), [Ok(())]);
+    assert_eq!(path.metadata().unwrap().permissions(), usual);
+    assert_eq!(fs::read_dir(&inbox).unwrap().count(), 1);
+}

@@ -14,8 +14,8 @@ use crate::{
 #[derive(Default)]
 pub struct Awaited {
     by_subject: HashMap<Vec<u8>, Equals>,
-    /// Originators are optional, and an RTU without them answers with 0.
-    knows_originators: bool,
+    /// The common addresses that have answered with an originator on this connection. A station without them answers with 0.
+    with_originators: BTreeSet<u16>,
 }
 
 /// A command that awaits no more.
@@ -64,9 +64,10 @@ impl Awaited {
 
     /// Takes an answer. One that fits no command, as a local panel's does, is dropped.
     pub fn hear(&mut self, answer: Asdu) -> Vec<Settled> {
-        self.knows_originators |= answer.originator() != 0;
-        let clue = Clue::of(&answer, self.knows_originators);
-        self.settle_after(answer.subject(), |equals| {
+        self.with_originators.extend((answer.originator() != 0).then_some(answer.common_address()));
+        let knows_originators = self.with_originators.contains(&answer.common_address());
+        let clue = Clue::of(&answer, knows_originators);
+        self.settle_after(answer.subject(), knows_originators, |equals| {
             if equals.commands.iter().any(|(_, command)| clue.fits(command)) {
                 equals.answers.push(answer);
             }
@@ -75,13 +76,26 @@ impl Awaited {
 
     /// This command will get no answer, so any that are held are other commands'.
     pub fn withdraw(&mut self, ticket: Ticket, command: &Asdu) -> Vec<Settled> {
-        self.settle_after(command.subject(), |equals| equals.commands.retain(|(other, _)| *other != ticket))
+        let knows_originators = self.with_originators.contains(&command.common_address());
+        self.settle_after(command.subject(), knows_originators, |equals| {
+            equals.commands.retain(|(other, _)| *other != ticket)
+        })
     }
 
-    fn settle_after(&mut self, subject: Vec<u8>, change: impl FnOnce(&mut Equals)) -> Vec<Settled> {
+    /// The next connection may be to another RTU.
+    pub fn disconnect(&mut self) {
+        self.with_originators.clear();
+    }
+
+    fn settle_after(
+        &mut self,
+        subject: Vec<u8>,
+        knows_originators: bool,
+        change: impl FnOnce(&mut Equals),
+    ) -> Vec<Settled> {
         let Some(mut equals) = self.by_subject.remove(&subject) else { return Vec::new() };
         change(&mut equals);
-        let settled = std::iter::from_fn(|| equals.settle(self.knows_originators)).flatten().collect();
+        let settled = std::iter::from_fn(|| equals.settle(knows_originators)).flatten().collect();
         if !equals.commands.is_empty() {
             self.by_subject.insert(subject, equals);
         }

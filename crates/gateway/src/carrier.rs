@@ -147,7 +147,7 @@ impl Carrier {
             let ((own, ended), carrier) = (oneshot::channel(), self.clone());
             let turn = Turn { before: latest.insert(command.asdu.common_address(), ended), own };
             tokio::spawn(async move {
-                let seq = command.number(sent, stale_at).await;
+                let seq = carrier.number(&command, sent, stale_at).await;
                 let is_in_log_order = clock::now() <= command.came + TOGETHER;
                 let prepared = command.reply(seq, &carrier.confirmer, stale_at).await;
                 if let Answer::Prepared(_) = prepared {
@@ -182,11 +182,14 @@ impl Carrier {
         orphans().commit(ticket, asdu, stale_at, clock::now());
         let sent = self.send(command, ticket.commit(is_in_log_order), stale_at).await;
         drop(own);
-        let seq = command.number(sent, stale_at + TO_CONFIRM).await;
+        let seq = self.number(command, sent, stale_at + TO_CONFIRM).await;
         let confirmation = match command.reply(seq, &self.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
             Answer::Refused(why) => {
                 orphans().withdraw(ticket);
+                if clock::now() >= stale_at {
+                    self.paced(|pace, _| pace.note_crowding(clock::now()));
+                }
                 return command.refuse(&why);
             }
             Answer::InDoubt(why) => return command.doubt(&why),
@@ -207,13 +210,27 @@ impl Carrier {
     async fn finish(&self, command: &Command, ticket: Ticket, until: Duration) {
         wait_until(self.paced(|pace, rate| pace.book(1, rate, clock::now()))).await;
         let sent = self.send(command, Request::Finish(ticket), until).await;
-        let seq = command.number(sent, until).await;
+        let seq = self.number(command, sent, until).await;
         if let Answer::Rtu(end) = command.reply(seq, &self.terminations, until).await
             && end.subject() == command.asdu.subject()
             && end.cause() == cause::TERMINATION
         {
             _ = command.master.send(end);
         }
+    }
+
+    /// Waits for a request's number in the log `until` that time on [`clock::now`].
+    async fn number(
+        &self,
+        command: &Command,
+        sent: Result<Receipt, String>,
+        until: Duration,
+    ) -> Result<u64, Answer> {
+        let (receipt, began) = (sent.map_err(Answer::Refused)?, clock::now());
+        self.paced(|pace, _| pace.send(began));
+        let seq = command.within(until, async { Ok(receipt.await?.number()?) }).await;
+        self.paced(|pace, _| pace.settle(began, seq.is_ok().then(clock::now)));
+        seq
     }
 
     /// Queues a request, unless that takes `until` that time on [`clock::now`]. An error says why it was not sent.
@@ -259,12 +276,6 @@ async fn wait_until(time: Duration) {
 }
 
 impl Command {
-    /// Waits for a request's number in the log `until` that time on [`clock::now`].
-    async fn number(&self, sent: Result<Receipt, String>, until: Duration) -> Result<u64, Answer> {
-        let receipt = sent.map_err(Answer::Refused)?;
-        self.within(until, async { Ok(receipt.await?.number()?) }).await
-    }
-
     /// Waits for the reply to a request `until` that time.
     async fn reply(&self, seq: Result<u64, Answer>, confirmer: &Confirmer, until: Duration) -> Answer {
         let seq = match seq {

@@ -2,13 +2,15 @@
 //!
 //! In the source's queue, a burst's first batches would all go ahead of its second ones, and no command would finish in time.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// What a source admits (docs/planning.md, "Overload"): so many times the declared rate, and so many batches at once.
 const SLACK: f64 = 1.2;
 const BURST: u32 = 32;
 /// Even the lowest rate brings a ticket in about this time, while commands wait.
 const LATELY: Duration = Duration::from_secs(2);
+/// How long a stream counts as crowded after its last sign of that.
+const CROWDED: Duration = Duration::from_secs(10);
 
 /// Its times are on [`rankcast_client::clock::now`].
 #[derive(Default)]
@@ -17,6 +19,11 @@ pub struct Pace {
     booked_until: Duration,
     /// The least that a ticket has lately taken to come, and when it came. One station that stalls says nothing of the others.
     quickest: Option<(Duration, Duration)>,
+    /// Other publishers may leave this one less than the declared rate. Until this time, commands go by the source's queue too.
+    crowded_until: Duration,
+    /// When each batch that has no number yet was sent, and the least that one has ever taken to get its own.
+    unnumbered: BTreeSet<Duration>,
+    least_to_number: Option<Duration>,
 }
 
 impl Pace {
@@ -29,6 +36,10 @@ impl Pace {
         valid_for: Duration,
         now: Duration,
     ) -> Option<Duration> {
+        if now < self.crowded_until && self.queued_for(now) > valid_for / 4 {
+            self.note_crowding(now);
+            return None;
+        }
         let in_hand = (2 * self.round_trip(now).unwrap_or_default()).clamp(valid_for / 10, valid_for / 2);
         let latest = came + valid_for - in_hand;
         (self.opens(rate, now) <= latest.max(now)).then(|| self.book(2, rate, now))
@@ -48,6 +59,28 @@ impl Pace {
         }
     }
 
+    /// A command had its ticket in time, and was too late all the same.
+    pub fn note_crowding(&mut self, now: Duration) {
+        self.crowded_until = now + CROWDED;
+    }
+
+    /// A batch is on its way to the source.
+    pub fn send(&mut self, now: Duration) {
+        self.unnumbered.insert(now);
+    }
+
+    /// The batch that was `sent` then waits no more. It was `numbered` at that time, or failed.
+    pub fn settle(&mut self, sent: Duration, numbered: Option<Duration>) {
+        self.unnumbered.remove(&sent);
+        let took = numbered.map(|now| now.saturating_sub(sent));
+        self.least_to_number = self.least_to_number.into_iter().chain(took).min();
+    }
+
+    fn queued_for(&self, now: Duration) -> Duration {
+        let waited = self.unnumbered.first().map(|&sent| now.saturating_sub(sent));
+        waited.unwrap_or_default().saturating_sub(self.least_to_number.unwrap_or_default())
+    }
+
     fn round_trip(&self, now: Duration) -> Option<Duration> {
         self.quickest.filter(|&(_, came)| now < came + LATELY).map(|(round_trip, _)| round_trip)
     }
@@ -64,6 +97,23 @@ fn gap(rate: u32) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_sources_queue_keeps_commands_out_only_once_one_has_been_too_late() {
+        let (mut pace, at) = (Pace::default(), Duration::from_secs);
+        let admits = |pace: &mut Pace, now| pace.admit(100, at(now), at(3), at(now)).is_some();
+        // A long line's own delay is no queue.
+        pace.send(at(0));
+        pace.settle(at(0), Some(at(1)));
+        pace.send(at(10));
+        assert!(admits(&mut pace, 12));
+        pace.note_crowding(at(12));
+        assert!(!admits(&mut pace, 12));
+        pace.settle(at(10), None);
+        pace.send(at(13));
+        assert!(admits(&mut pace, 14) && !admits(&mut pace, 15) && !admits(&mut pace, 24));
+        assert!(admits(&mut pace, 34));
+    }
 
     #[test]
     fn a_burst_is_admitted_as_far_as_the_stream_has_room_before_its_round_trips() {

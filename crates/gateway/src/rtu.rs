@@ -1,6 +1,9 @@
 //! The gateway that faces an RTU.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use rankcast_client::{Batch, Endpoint, Error, Event, Kind, Start, Subscriber};
@@ -35,6 +38,8 @@ struct Gateway {
     /// A sender is known by its stream and its publisher.
     precedence: Precedence<(String, String)>,
     subscriber: Subscriber,
+    /// The subscriber's streams, and whether the receiver still takes each.
+    subscribed: BTreeMap<String, bool>,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
 }
@@ -42,7 +47,7 @@ struct Gateway {
 /// Gives the commands that come to `receiver`, on each of its `streams`, to the RTU at `address`.
 /// It ends only if the receiver refuses it.
 pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, address: &str) -> Result<()> {
-    let mut subscriber = subscribe(&receiver, &streams.borrow());
+    let (mut subscriber, subscribed) = subscribe(&receiver, &streams.borrow());
     subscriber.begin().await;
     let mut gateway = Gateway {
         receiver,
@@ -50,6 +55,7 @@ pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, addr
         streams,
         precedence: Precedence::default(),
         subscriber,
+        subscribed,
         tickets: Tickets::new(),
     };
     let mut pause = Duration::ZERO;
@@ -76,8 +82,9 @@ pub async fn is_replaced(streams: &mut watch::Receiver<Vec<String>>) -> bool {
     matches!(timeout(TO_HEAR_OF_STREAMS, streams.changed()).await, Ok(Ok(())))
 }
 
-fn subscribe(receiver: &Endpoint, streams: &[String]) -> Subscriber {
-    Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now)).timely(true).named(CONSUMER)
+fn subscribe(receiver: &Endpoint, streams: &[String]) -> (Subscriber, BTreeMap<String, bool>) {
+    let subscriber = Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now));
+    (subscriber.timely(true).named(CONSUMER), streams.iter().map(|stream| (stream.clone(), true)).collect())
 }
 
 async fn until(due: Option<Instant>) {
@@ -128,17 +135,32 @@ impl Gateway {
         }
     }
 
+    /// Only the subscriber that returned a batch can answer it, so it is kept where that is possible.
     async fn take_up_streams(&mut self) {
+        let streams = self.streams.borrow().clone();
+        // A name that has come back may be another stream's.
+        if streams.iter().any(|stream| self.subscribed.get(stream) == Some(&false)) {
+            return self.subscribe_anew().await;
+        }
+        info!("reading {} from now on", streams.join(", "));
+        self.subscribed.values_mut().for_each(|is_taken| *is_taken = false);
+        let added =
+            streams.into_iter().filter(|stream| self.subscribed.insert(stream.clone(), true).is_none());
+        self.subscriber.add(added.map(Start::Now));
+    }
+
+    async fn subscribe_anew(&mut self) {
         // If this fails, batches come again, and their tickets are spent.
         _ = self.subscriber.flush().await;
         let streams = self.streams.borrow();
         info!("reading {} from now on", streams.join(", "));
-        self.subscriber = subscribe(&self.receiver, &streams);
+        (self.subscriber, self.subscribed) = subscribe(&self.receiver, &streams);
     }
 
     async fn take(&mut self, event: Result<Event, Error>, rtu: Option<&mut Session>) -> Result<()> {
-        if event.is_err() && is_replaced(&mut self.streams).await {
-            self.take_up_streams().await;
+        let has_lost_a_stream = self.subscribed.values().any(|is_taken| !is_taken);
+        if event.is_err() && (has_lost_a_stream || is_replaced(&mut self.streams).await) {
+            self.subscribe_anew().await;
             return Ok(());
         }
         let Event { stream, kind } = event?;

@@ -186,6 +186,7 @@ impl<A> Tickets<A> {
             |it: &&mut Open<A>| matches!(it.state, State::Sent(_)) && it.command.selects() == Some(true);
         self.open.iter_mut().filter(is_selecting).for_each(|it| it.until = now);
         self.expire(now);
+        self.confirmations.disconnect();
     }
 
     fn forget(&mut self, overdue: &Open<A>, now: Instant) {
@@ -388,6 +389,22 @@ mod tests {
             bay.give(1, double(OPEN, cause::DEACTIVATION, 3));
             bay.hear(OPEN, confirmation);
             assert_eq!(bay.told(), [(1, Some(confirmation))]);
+        }
+    }
+
+    #[test]
+    fn an_originator_is_demanded_only_of_a_station_that_has_given_one_on_this_connection() {
+        for (station, reconnects, told) in [(17, false, None), (18, false, Some(YES)), (17, true, Some(YES))]
+        {
+            let mut bay = Bay::new();
+            bay.0.hear(Asdu::new(&[46, 1, YES, 3, station, 0, 1, 0, 0, CLOSE]).unwrap(), bay.1);
+            if reconnects {
+                bay.0.disconnect(bay.1);
+            }
+            bay.give(1, double(OPEN, cause::ACTIVATION, 3));
+            bay.hear(OPEN, YES);
+            bay.wait(TO_CONFIRM);
+            assert_eq!(bay.told(), [(1, told)]);
         }
     }
 

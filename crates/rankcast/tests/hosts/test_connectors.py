@@ -20,7 +20,7 @@ from pathlib import Path
 import c104
 import pytest
 from grid import LOG, RANKCAST, eventually, known_bug, sh
-from test_iec104 import CONFIRMED, NEGATIVE, SIDES, BareMaster, Plant
+from test_iec104 import CONFIRMED, NEGATIVE, SIDES, TERMINATED, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
 
@@ -51,6 +51,22 @@ def remove(grid, node):
     tables = (grid / "topology.toml").read_text().split("\n[[")
     (grid / "topology.toml").write_text("\n[[".join(it for it in tables if f'"{node}"' not in it))
     grid.ok("topology", "apply", "--yes", "--all")
+
+
+def add_stream(grid):
+    new = ["source-2", "keeper-4", "keeper-5", "keeper-6"]
+    with (grid / "topology.toml").open("a") as file:
+        file.write(f'\n[[stream]]\nname = "south"\nsources = {new[:1]}\nkeepers = {new[1:]}\nrate = 100\n')
+        for at, name in enumerate(new):
+            key = grid.ok("keygen", "node", name).strip()
+            file.write(f'[[node]]\nname = "{name}"\nrole = "{name[:-2]}"\n')
+            file.write(f'key = "{key}"\naddress = "127.0.0.1:{7500 + at}"\n')
+            for other in [*new[:at], "relay-1", "relay-2"]:
+                file.write(f'[[link]]\nname = "{name}--{other}"\nends = {[name, other]}\n')
+    grid.ok("topology", "apply", "--via", "monitor", "--yes")
+    for name in new:
+        shutil.copy(grid / "topology.signed", grid / name)
+    grid.start(*new)
 
 
 def mounting(line):
@@ -393,19 +409,7 @@ def test_connectors_read_a_stream_that_is_added_while_they_run(grid, takes):
     grid.process(RECEIVE)
     assert send(grid, "before").returncode == 0
     grid.edit('name = "receiver-1"\n', f'name = "receiver-1"\ntakes = {takes}\n')
-    new = ["source-2", "keeper-4", "keeper-5", "keeper-6"]
-    with (grid / "topology.toml").open("a") as file:
-        file.write(f'\n[[stream]]\nname = "south"\nsources = {new[:1]}\nkeepers = {new[1:]}\nrate = 100\n')
-        for at, name in enumerate(new):
-            key = grid.ok("keygen", "node", name).strip()
-            file.write(f'[[node]]\nname = "{name}"\nrole = "{name[:-2]}"\n')
-            file.write(f'key = "{key}"\naddress = "127.0.0.1:{7500 + at}"\n')
-            for other in [*new[:at], "relay-1", "relay-2"]:
-                file.write(f'[[link]]\nname = "{name}--{other}"\nends = {[name, other]}\n')
-    grid.ok("topology", "apply", "--via", "monitor", "--yes")
-    for name in new:
-        shutil.copy(grid / "topology.signed", grid / name)
-    grid.start(*new)
+    add_stream(grid)
     assert send(grid, "after", source="source-2").returncode == 0
     plant.gateways["master"].kill()
     plant.gateways["master"].wait()
@@ -413,6 +417,60 @@ def test_connectors_read_a_stream_that_is_added_while_they_run(grid, takes):
         grid.process([RANKCAST, "gateway", "iec104", "source-2", *SIDES["master"].split()[3:]], stderr=log)
     eventually("the gateway", lambda: "listening" in plant.log("master"))
     eventually("a confirmation", lambda: BareMaster().set(1) == CONFIRMED)
+
+
+def test_a_stream_that_is_added_costs_no_open_command_its_answer(grid):
+    plant, master = working_plant(grid)
+    rtu = BareRtu(plant)
+    master.send(1)
+    command = rtu.take()
+    rtu.answer(command, CONFIRMED)
+    assert master.answer() == CONFIRMED
+    # An RTU has 30 s to terminate a command.
+    add_stream(grid)
+    eventually("the new stream", lambda: "south" in plant.log("rtu"))
+    rtu.answer(command, TERMINATED)
+    assert master.input.read(master.input.read(2)[1])[6] == TERMINATED
+
+
+def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
+    plant = Plant(grid)
+    grid.edit("rate = 2000", "rate = 20")
+    grid.ok("topology", "apply", "--yes", "--all")
+    plant.restart("master")
+    master = BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    (grid / "firmware").write_bytes(bytes(38_000_000))
+    sender = grid.process([RANKCAST, "file", "send", "source-1", "firmware"])
+    for value in range(1, 176):
+        master.send(value)
+        time.sleep(1 / 7)
+    assert sender.poll() is None
+    # The gateway's turn has room for four a second, which is 40 in these last 10 s.
+    assert sum(value > 105 for value in plant.operated) >= 10
+
+
+def test_two_masters_commands_for_one_station_keep_their_order_through_a_pause(grid):
+    plant, (gateway, first) = Plant(grid), patient_gateway(grid, 2406)
+    masters, rtu, orders = [first, BareMaster(2406)], BareRtu(plant), []
+    for value in range(1, 21, 2):
+        masters.reverse()
+        first, second = masters
+        gateway.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        # An acknowledgement, so that the later command's socket is ready first.
+        second.socket.sendall(struct.pack("<BBHH", 0x68, 4, 1, second.received))
+        first.send(value, point=1)
+        time.sleep(0.3)
+        second.send(value + 1, point=2)
+        gateway.send_signal(signal.SIGCONT)
+        commands = [rtu.take(), rtu.take()]
+        for command in commands:
+            rtu.answer(command, CONFIRMED)
+        assert [master.answer() for master in masters] == [CONFIRMED] * 2
+        orders.append([command[6] for command in commands])
+    with known_bug("only commands for one object are ordered between masters"):
+        assert [2, 1] not in orders
 
 
 def test_a_file_that_cannot_be_replaced_holds_up_no_other(grid):

@@ -71,9 +71,9 @@ class BareMaster:
         self.input = self.socket.makefile("rb")
         self.socket.sendall(b"\x68\x04\x07\0\0\0")
 
-    def send(self, value, station=17):
+    def send(self, value, station=17, point=1):
         self.socket.sendall(
-            struct.pack("<BBHHBBHHHxfx", 0x68, 18, self.sent, self.received, 50, 1, 6, station, 1, value)
+            struct.pack("<BBHHBBHHHxfx", 0x68, 18, self.sent, self.received, 50, 1, 6, station, point, value)
         )
         self.sent += 2
 
