@@ -121,7 +121,8 @@ impl<A> Tickets<A> {
             self.answers.push((asker, if is_certain { Answer::Rtu(answer) } else { doubt() }));
         }
         if is_running {
-            self.open.push(Open { until: now + TO_TERMINATE, ..open });
+            // The master's gateway asks for the termination behind all the commands that it has admitted.
+            self.open.push(Open { until: now + TO_TERMINATE + open.prepare.valid_for, ..open });
         }
     }
 
@@ -251,6 +252,20 @@ mod tests {
             assert_eq!(tickets.answers, Vec::from_iter((1..).zip(said.map(Answer::Rtu))));
             assert_eq!(tickets.deadline(), None);
         }
+    }
+
+    #[test]
+    fn a_termination_is_kept_while_its_request_waits_behind_a_burst() {
+        let (now, valid_for) = (Instant::now(), Duration::from_secs(60));
+        let (mut tickets, command) = (Tickets::new(), double(OPEN, cause::ACTIVATION, 0));
+        tickets.prepare(0, TICKET, command.clone(), Dates { valid_for, ..dates(now) });
+        tickets.commit(1, TICKET, None, now);
+        for cause in [cause::CONFIRMATION, cause::TERMINATION] {
+            tickets.hear(command.mirrored(cause), now);
+        }
+        tickets.expire(now + valid_for);
+        tickets.finish(2, TICKET);
+        assert_eq!(tickets.answers.last(), Some(&(2, Answer::Rtu(command.mirrored(cause::TERMINATION)))));
     }
 
     const OPEN: u8 = 1;

@@ -157,6 +157,20 @@ def test_a_removed_stations_commands_cost_no_other_station_its_own(grid):
     assert [master.answer() for _ in range(40)].count(CONFIRMED) == len(plant.operated) == 36
 
 
+def test_a_stations_removal_costs_no_other_station_the_commands_of_that_moment(grid):
+    _, master = working_plant(grid)
+    other, removing = BareMaster(), threading.Thread(target=remove, args=(grid, "receiver-2"))
+    removing.start()
+    causes, until = [], time.monotonic() + 6
+    while time.monotonic() < until:
+        other.send(0, station=18)
+        causes.append(master.set(1))
+        time.sleep(0.02)
+    removing.join()
+    with known_bug("a batch for a deleted receiver ends the gateway's publisher"):
+        assert set(causes) == {CONFIRMED}
+
+
 def test_another_consumers_replies_cost_no_command_its_answer(grid):
     plant, master = working_plant(grid)
     grid.process([RANKCAST, "subscribe", "receiver-1", "--consumer", "log", "--exec", "echo ok", "--reply"])
@@ -442,8 +456,10 @@ def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
     eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
     (grid / "firmware").write_bytes(bytes(38_000_000))
     sender = grid.process([RANKCAST, "file", "send", "source-1", "firmware"])
+    # They read no answers, so each connection lasts only for t1.
+    masters = [master, BareMaster(), BareMaster()]
     for value in range(1, 176):
-        master.send(value)
+        masters[value // 60].send(value)
         time.sleep(1 / 7)
     assert sender.poll() is None
     # The gateway's turn has room for four a second, which is 40 in these last 10 s.
