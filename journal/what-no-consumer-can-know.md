@@ -34,3 +34,13 @@ These were tried on paper, and none was built.
 
 A stale batch can stay `lacking` too. In one of ten runs of an outside checker, a receiver lost its disk at 63.1 s and came back at 66.8 s. Its consumer left out two batches from 65.6 s.
 An earlier run might have acted on them, for all that the receiver could know, so "left out" would have been a guess.
+
+## The fixes that were left to try
+
+The third reader's ideas were worked through by a fourth (a model), again on paper. None was built, and each bug stays open.
+
+| bug | the idea | why it was not built |
+| --- | --- | --- |
+| A dead run after a boot | The live run goes on from the other's position. | Its application would see batches vanish after `begin`, with no signed gap. And if the other was a true successor, the old run would outlive it. Each breaks a promise, where today's end breaks none but availability: a restart goes on from that position. |
+| A parent that reads a socket after the exit | Leave a watcher that counts bytes as read only while the reader is still there. | A slow reader that reads all and closes at once then looks like one that read nothing, so commands would repeat with no crash. The socket's error tells the two apart only if no other program has its end, and a parent usually does. |
+| A stalled line | End the connection once TCP has retransmitted for the limit. | A line that holds bytes for 6 s makes TCP retransmit too, so it would fail batches that such a line now carries. Behind a proxy it does nothing. |

@@ -10,4 +10,4 @@
 
 **Test.** `cli/consumers.rs`: `the_gateways_consumer_begins_at_now…`. I saw it fail without the fix.
 
-**What stays.** Any other consumer from `now` that starts with a new stream waits for the disk in all its streams, and says why.
+**What stays.** Any other consumer from `now` that starts with a new stream waits for the disk in all its streams, and says why. `cli/consumer_limits.rs` has that as an expected failure.

@@ -12,7 +12,7 @@ use std::{
 
 use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 
-use crate::{Piece, Transfer};
+use crate::{Piece, Transfer, versions};
 
 const DRAFT: &str = ".rankcast-draft-";
 /// No log keeps a batch for longer, so a draft that has not grown in this time never will.
@@ -113,7 +113,10 @@ impl Inbox {
         let path = self.folder.join(&transfer.name);
         let verdict = if path.is_dir() {
             Err("a folder has its name".into())
+        } else if versions::is_replaced(&path, &transfer.id) {
+            Ok(())
         } else if has_hash(draft)? {
+            versions::note(draft, transfer.id, &path);
             let file = File::open(draft)?;
             let permissions = take_rights(&file, &path).or_else(|| self.take_usual_rights(&file));
             file.sync_all()?;

@@ -4,6 +4,7 @@
 
 mod inbox;
 mod outgoing;
+mod versions;
 
 use bytes::Bytes;
 use rankcast_topology::take_decoded;

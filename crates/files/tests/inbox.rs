@@ -50,6 +50,18 @@ fn a_file_with_a_piece_missing_or_changed_leaves_the_former_one_in_place() {
 }
 
 #[test]
+fn a_file_that_comes_again_after_a_crash_does_not_replace_its_successor_from_another_stream() {
+    let (inbox, [old, new]) = (tempdir().unwrap(), [1, 2].map(|size| pieces("settings", size)));
+    let verdicts = receive(inbox.path(), [&old, &new, &old, &new, &old].into_iter().flatten());
+    assert_eq!(verdicts, [const { Ok(()) }; 5]);
+    assert_eq!(fs::read(inbox.path().join("settings")).unwrap(), contents(2));
+    assert_eq!(fs::read_dir(&inbox).unwrap().count(), 1);
+    // The same bytes, sent anew.
+    receive(inbox.path(), &pieces("settings", 1));
+    assert_eq!(fs::read(inbox.path().join("settings")).unwrap(), contents(1));
+}
+
+#[test]
 fn a_name_cannot_leave_the_folder() {
     let batch = pieces("name", 1).remove(0);
     let at = batch.windows(4).position(|bytes| bytes == b"name").unwrap();

@@ -73,3 +73,19 @@ fn a_subscriber_with_a_position_ends_though_its_parent_reads_a_socket_only_after
     eventually("its end or its warning", || has_ended() || grid.read("notices").contains("ends only once"));
     assert!(has_ended(), "known bug: it waits for its parent");
 }
+
+#[test]
+#[should_panic(expected = "known bug: one new stream holds up the other")]
+fn a_consumer_from_now_resumes_in_one_stream_though_its_place_in_another_cannot_be_saved() {
+    let grid = crate::outages::two_streams();
+    _ = [1, 2].map(|it| grid.pipe(&format!("publish source-{it} --timeout 50s"), b"a"));
+    grid.ok("subscribe receiver-1 --consumer c --stream north --exec true --count 1");
+    eventually("its last save", || fs::create_dir(grid.path("receiver-1/.consumers.new")).is_ok());
+    let _consumer = spawn(&grid, "subscribe receiver-1 --consumer c --from now --exec true");
+    let is_refused = |stream: &str| {
+        let stream = format!("\"{stream}\"");
+        grid.read("notices").lines().any(|line| line.contains("cannot begin at") && line.contains(&stream))
+    };
+    eventually("the refusal", || is_refused("south"));
+    assert!(!is_refused("north"), "known bug: one new stream holds up the other");
+}
