@@ -1,10 +1,10 @@
-//! The committed flights that lie beyond damage in a last segment. The log ends at the damage, and peers usually supply
+//! The committed flights that lie beyond damage in a last segment, or in the chain of checkpoints. The log ends at the damage, and peers usually supply
 //! the rest. If none is left, an order goes on after these flights, and only the damaged ones are lost.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use rankcast_wire::{Epoch, Outbox, Seq, charter::Charter, decode, disk::Op, era_of};
+use rankcast_wire::{Epoch, History, Outbox, Seq, charter::Charter, decode, disk::Op, era_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -39,51 +39,6 @@ impl Salvage {
         format!("{}salvage", label.patch_prefix())
     }
 
-    /// What a damaged segment has beyond the entry `commit` of the log that was loaded.
-    pub fn find(index: &Index, commit: u64, segment: u64, bytes: &Bytes) -> Option<Self> {
-        let state_at = |offset: u64| match open_frame(&frames(bytes.slice(offset as usize..)).next()?)? {
-            (Record::State(state), _) => Some(state),
-            _ => None,
-        };
-        let states = seals_after(0, bytes, |of| of == segment).filter_map(|seal| state_at(seal.at.1));
-        let states = Vec::from_iter(states);
-        let mut ends = EpochEnds::of(&states);
-        let mut entries: Vec<(Entry, Place)> = Vec::new();
-        for (entry, place) in sound_entries(segment, bytes, states.last()?.tip).into_iter().rev() {
-            let before = entries.last().map_or(u64::MAX, |(later, _)| later.at.index);
-            if ends.cover(entry.at) && (commit + 1..before).contains(&entry.at.index) {
-                ends.add(entry.previous());
-                entries.push((entry, place));
-            }
-        }
-        let (last, first) = (&entries.first()?.0, entries.last()?.0.at);
-        let loaded = index.after(commit).take_while(|(at, _)| at.index < first.index && ends.cover(*at));
-        let found = entries
-            .iter()
-            .rev()
-            .filter_map(|(it, place)| Some((it.at, Slot { step: it.step()?, place: *place })));
-
-        let (mut base, mut archive) = (index.ledger(commit), Archive::default());
-        for (at, slot) in loaded.map(|(at, slot)| (at, slot.clone())).chain(found) {
-            // Only a new era skips numbers. Any others are those of damaged flights.
-            let start = slot.step.next.saturating_sub(slot.step.receipts.len() as u64);
-            base.voids.extend((era_of(start) > era_of(base.next)).then_some(base.next..start));
-            base.next = start;
-            base.apply(&slot.step);
-            archive.push(at, &slot);
-        }
-        let charter = entries.iter().find_map(|(entry, _)| entry.charter()).or(index.charter(first.index));
-        // The latest charter may be among the damage, and subscribers' histories must go on all the same.
-        if let Body::Flight(header) = &last.body
-            && let Some(lineage) = header.peek().ok()?.lineage
-        {
-            base.history = lineage.after ^ charter.map_or(0, |charter| salt(charter));
-        }
-        base.at = last.at;
-        let (annex, spans, oldest) = (base.annex(), archive.into_spans().collect(), states.last()?.oldest);
-        Some(Self { base, annex, charter: charter.cloned(), spans, oldest, is_unsaved: true })
-    }
-
     pub fn end(&self) -> Position {
         self.base.at
     }
@@ -94,14 +49,98 @@ impl Salvage {
     }
 }
 
+/// The committed entries that a start finds beyond the log that it has loaded. They are added newest first.
+pub struct Remains<'a> {
+    index: &'a Index,
+    /// The loaded log is committed up to here.
+    commit: u64,
+    /// A sum that goes further.
+    base: Option<Ledger>,
+    ends: EpochEnds,
+    slots: Vec<(Position, Slot)>,
+    charter: Option<Arc<Charter>>,
+    /// The history as subscribers know it, if the last entry shows that.
+    flights_history: Option<History>,
+    oldest: Seq,
+}
+
+impl<'a> Remains<'a> {
+    pub fn beyond(index: &'a Index, commit: u64) -> Self {
+        let (base, ends, slots, charter, flights_history) = Default::default();
+        Self { index, commit, base, ends, slots, charter, flights_history, oldest: 0 }
+    }
+
+    /// Whether an entry is committed, and lies between the loaded log and what has been added.
+    fn wants(&self, at: Position) -> bool {
+        let before = self.slots.last().map_or(u64::MAX, |(later, _)| later.index);
+        self.ends.cover(at) && (self.commit + 1..before).contains(&at.index)
+    }
+
+    /// Adds what a damaged segment has.
+    pub fn add_segment(&mut self, segment: u64, bytes: &Bytes) {
+        let state_at = |offset: u64| match open_frame(&frames(bytes.slice(offset as usize..)).next()?)? {
+            (Record::State(state), _) => Some(state),
+            _ => None,
+        };
+        let states = seals_after(0, bytes, |of| of == segment).filter_map(|seal| state_at(seal.at.1));
+        let Some(last) = states.inspect(|state| self.ends.add(state.commit)).last() else { return };
+        self.oldest = self.oldest.max(last.oldest);
+        for (entry, place) in sound_entries(segment, bytes, last.tip).into_iter().rev() {
+            let Some(step) = entry.step().filter(|_| self.wants(entry.at)) else { continue };
+            if let (Body::Flight(header), []) = (&entry.body, &self.slots[..]) {
+                self.flights_history = header.peek().ok().and_then(|it| Some(it.lineage?.after));
+            }
+            self.charter = self.charter.take().or(entry.charter().cloned());
+            self.ends.add(entry.previous());
+            self.slots.push((entry.at, Slot { step, place }));
+        }
+    }
+
+    /// Adds the end of a log whose chain of checkpoints is broken. Its entries up to `base` have been summed.
+    pub fn add_end(&mut self, end: &Index, base: Ledger, state: State) {
+        self.ends.add(state.commit);
+        self.oldest = self.oldest.max(state.oldest);
+        for (at, slot) in Vec::from_iter(end.after(0)).into_iter().rev() {
+            if self.wants(at) {
+                self.charter = self.charter.take().or(end.charter(at.index).cloned());
+                self.ends.add(end.at(at.index - 1).0);
+                self.slots.push((at, slot.clone()));
+            }
+        }
+        self.base = self.base.take().or(Some(base).filter(|base| base.at.index > self.commit));
+    }
+
+    pub fn into_salvage(self) -> Option<Salvage> {
+        let (end, first, index) = (self.slots.first()?.0, self.slots.last()?.0, self.index);
+        let loaded = Vec::from_iter(index.after(self.commit).take_while(|&(at, _)| self.wants(at)));
+        let mut base = self.base.unwrap_or_else(|| index.ledger(self.commit));
+        let (summed, mut archive) = (base.at.index, Archive::default());
+        for (at, slot) in loaded.into_iter().chain(self.slots.iter().rev().map(|(at, slot)| (*at, slot))) {
+            archive.push(at, slot);
+            if at.index > summed {
+                // Only a new era skips numbers. Any others are those of damaged flights.
+                let start = slot.step.next.saturating_sub(slot.step.receipts.len() as u64);
+                base.voids.extend((era_of(start) > era_of(base.next)).then_some(base.next..start));
+                base.next = start;
+                base.apply(&slot.step);
+            }
+        }
+        let charter = self.charter.or(index.charter(first.index).cloned());
+        // The latest charter may be among the damage, and subscribers' histories must go on all the same.
+        if let Some(history) = self.flights_history {
+            base.history = history ^ charter.as_deref().map_or(0, salt);
+        }
+        base.at = end;
+        let (annex, spans) = (base.annex(), archive.into_spans().collect());
+        Some(Salvage { base, annex, charter, spans, oldest: self.oldest, is_unsaved: true })
+    }
+}
+
 /// For each epoch, the last of its entries that is known to be committed.
+#[derive(Default)]
 struct EpochEnds(BTreeMap<Epoch, u64>);
 
 impl EpochEnds {
-    fn of(states: &[State]) -> Self {
-        Self(states.iter().map(|state| (state.commit.epoch, state.commit.index)).collect())
-    }
-
     fn add(&mut self, committed: Position) {
         let end = self.0.entry(committed.epoch).or_default();
         *end = committed.index.max(*end);

@@ -929,7 +929,7 @@ fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &
 
 #[test]
 fn an_order_loses_only_the_batches_of_a_segment_that_its_one_survivor_lacks() {
-    for (back, is_read_only) in [(2, false), (4, true), (12, false), (12, true)] {
+    for (back, is_read_only) in [(2, false), (4, true), (9, false), (9, true)] {
         check_order_after(&[(back, Mishap::Removed)], is_read_only, "sound batches are given up");
     }
 }
@@ -940,10 +940,22 @@ fn an_order_opens_its_era_on_a_read_only_survivor_with_a_bad_sector_at_a_segment
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound batches are given up")]
 fn an_order_loses_no_sound_batch_to_damage_in_a_segment_and_in_the_checkpoint_that_lists_it() {
+    use Mishap::*;
+    for (mishaps, is_read_only) in [
+        (&[(2, BadStart), (3, BadMiddle)][..], false),
+        (&[(3, BadStart), (4, BadStart)], true),
+        (&[(3, Removed), (4, Removed)], false),
+    ] {
+        check_order_after(mishaps, is_read_only, "sound batches are given up");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound batches are given up")]
+fn an_order_loses_no_sound_batch_to_such_damage_among_due_batches() {
     check_order_after(
-        &[(2, Mishap::BadStart), (3, Mishap::BadMiddle)],
+        &[(9, Mishap::BadStart), (10, Mishap::BadMiddle)],
         false,
         "known bug: sound batches are given up",
     );

@@ -16,12 +16,15 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     bulk::Bulk,
     remover::Remover,
+    sectors,
     spares::{self, Spares},
 };
 use crate::{Disk, Error, Reading, folder, is_unwritable};
 
 /// Linux grows a table of 64 descriptors only after a pause of about 15 ms, so a keeper stays within it.
 const MAX_OPEN_FILES: usize = 16;
+/// How the names of a keeper's files start. Their checksums show which bytes are missing.
+const LOG_FILES: [&str; 2] = ["log-", "kept-"];
 
 pub(crate) struct Files {
     folder: PathBuf,
@@ -61,7 +64,7 @@ impl Files {
         match op {
             Op::List { prefix } => return self.list(&prefix).map(Outcome::Listed),
             Op::Read { file, offset, len } => {
-                return self.prepare_read(file, offset, len).and_then(|(file, len)| read(&file, offset, len));
+                return self.prepare_read(file, offset, len).and_then(|it| it.read(offset));
             }
             Op::Append { file, parts } => self.append(file, &parts)?,
             Op::Sync { file } => {
@@ -139,10 +142,14 @@ impl Files {
         Ok(files)
     }
 
-    fn prepare_read(&mut self, name: String, offset: u64, len: usize) -> io::Result<(Arc<File>, usize)> {
+    fn prepare_read(&mut self, name: String, offset: u64, len: usize) -> io::Result<PreparedRead> {
         let file = self.open(name.clone(), false)?.file.clone();
         let len = self.appended(&name, &file.metadata()?).saturating_sub(offset).min(len as u64);
-        Ok((file, len as usize))
+        Ok(PreparedRead {
+            file,
+            len: len as usize,
+            is_of_log: LOG_FILES.iter().any(|it| name.starts_with(it)),
+        })
     }
 
     fn append(&mut self, name: String, parts: &[Bytes]) -> io::Result<()> {
@@ -239,16 +246,27 @@ impl Disk for Files {
 
     fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
         let prepared = self.prepare_read(file, offset, len);
-        Box::new(move || {
-            prepared.and_then(|(file, len)| read(&file, offset, len)).map_err(|error| error.to_string())
-        })
+        Box::new(move || prepared.and_then(|it| it.read(offset)).map_err(|error| error.to_string()))
     }
 }
 
-fn read(file: &File, offset: u64, len: usize) -> io::Result<Outcome> {
-    let mut bytes = vec![0; len];
-    file.read_exact_at(&mut bytes, offset)?;
-    Ok(Outcome::Read(bytes.into()))
+struct PreparedRead {
+    file: Arc<File>,
+    len: usize,
+    is_of_log: bool,
+}
+
+impl PreparedRead {
+    fn read(self, offset: u64) -> io::Result<Outcome> {
+        let mut bytes = vec![0; self.len];
+        match self.file.read_exact_at(&mut bytes, offset) {
+            Err(error) if self.is_of_log && sectors::is_refusal(&error) => {
+                sectors::read_around(&*self.file, &mut bytes, offset).ok_or(error)?
+            }
+            result => result?,
+        }
+        Ok(Outcome::Read(bytes.into()))
+    }
 }
 
 /// Whether a name stays in the folder, and is not a draft of [`folder::replace`].

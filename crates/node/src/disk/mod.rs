@@ -3,6 +3,7 @@
 mod bulk;
 mod files;
 mod remover;
+mod sectors;
 mod spares;
 pub(crate) mod topology;
 
