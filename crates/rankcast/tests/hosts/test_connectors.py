@@ -14,6 +14,7 @@ import subprocess
 import threading
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -169,6 +170,16 @@ def test_a_stations_removal_costs_no_other_station_the_commands_of_that_moment(g
     removing.join()
     with known_bug("a batch for a deleted receiver ends the gateway's publisher"):
         assert set(causes) == {CONFIRMED}
+
+
+def test_an_idle_gateways_next_command_passes_after_many_other_publishers_and_a_takeover(grid):
+    _, master = working_plant(grid)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: grid.ok("publish", "source-1", given="x"), range(1100)))
+    grid.ok("takeover", "standby-1")
+    time.sleep(5)
+    with known_bug("it offers at the former writer, and the log has forgotten its id"):
+        assert master.set(1) == CONFIRMED
 
 
 def test_another_consumers_replies_cost_no_command_its_answer(grid):

@@ -1,0 +1,13 @@
+# A gateway on a crowded stream carried out no command at all
+
+Found by a tester (a model) of the clients, on real processes. 0.5.0 has it too.
+
+**How it showed.** At a `rate` of 20, a master sent 7 commands a second beside a `file send`. The RTU got 20, 6, 0, 0, 0 and 0 in each 5 s, though the gateway's turn had room for 20. Two gateways did the same to each other.
+
+**Cause.** The gateway booked against the whole declared rate. The excess queued at the source until each ticket came just in time, and each commit too late.
+
+**Fix.** Once a command has been too late after its ticket, new ones are refused while the gateway's oldest batch has queued for over a quarter of `--valid-for`. The rule lapses 10 s after it last refused one. The RTU now gets 20, 5, 21, 19, 20 and 21.
+
+**Not chosen.** Without the first condition, a slow disk or a failover would refuse commands that succeed today. The price is the one dip.
+
+**Tests.** `test_a_stream_that_a_file_crowds_still_carries_commands`, seen to fail without the fix, and `the_sources_queue_keeps_commands_out_only_once_one_has_been_too_late`.
