@@ -156,3 +156,12 @@ fn a_crash_just_after_a_rotation_leaves_no_half_batch() {
     assert!(append(&grid, "first --format framed --count 1").wait().success());
     assert_eq!(fs::read(grid.path("out")).unwrap().len(), 2004);
 }
+
+#[test]
+#[should_panic(expected = "known bug: only lines can share a file")]
+fn a_subscriber_of_bare_bytes_appends_to_anothers_file() {
+    let (grid, _first) = with_one_subscriber();
+    let is_done = append(&grid, "second --count 1").wait().success();
+    assert!(is_done || grid.read("notices").contains("give each its own"));
+    assert!(is_done, "known bug: only lines can share a file");
+}
