@@ -494,6 +494,7 @@ mod tests {
             first: 1,
             generations: Vec::new(),
             lineage: None,
+            version: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
         let publish = Publish {

@@ -52,6 +52,7 @@ static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
         first: 1,
         generations: Vec::new(),
         lineage: None,
+        version: None,
     };
     Flight::sign_packed(header, packer.finish(), &Sample::key("s"))
 });

@@ -34,6 +34,7 @@ fn main() {
             first,
             generations: vec![info.clone(); FLIGHT],
             lineage: None,
+            version: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         Flight::verify(header, vec![payload.clone(); FLIGHT])

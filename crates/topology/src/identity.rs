@@ -80,6 +80,11 @@ impl Topology {
         !self.extensions.identities.badges.is_empty()
     }
 
+    /// From format 6: whether a receiver has ever been removed or renamed.
+    pub fn has_former_receivers(&self) -> bool {
+        self.format >= Format::Six && !self.extensions.identities.former.is_empty()
+    }
+
     /// Its receivers, by their badges.
     pub fn bearers(&self) -> BTreeMap<Badge, NodeId> {
         self.nodes.keys().filter_map(|&id| Some((self.badge(id)?, id))).collect()

@@ -407,6 +407,7 @@ impl Net {
             first,
             generations: Vec::new(),
             lineage: None,
+            version: None,
         };
         Flight::sign(header, batches, &Sample::key("s"))
     }

@@ -168,6 +168,7 @@ impl Grid {
             first,
             generations: payloads.iter().map(info).collect(),
             lineage: None,
+            version: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         let batch = |(index, payload)| Generation::verify(&header, index, payload).unwrap();

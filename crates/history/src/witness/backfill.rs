@@ -122,7 +122,7 @@ impl Backfill {
                     flight,
                     source,
                     wall,
-                    self.versions.range(..wall).next_back().map(|it| *it.1),
+                    flight.header().version.or(self.versions.range(..wall).next_back().map(|it| *it.1)),
                 );
                 scan.read.end = flight.header().seqs().end;
             }

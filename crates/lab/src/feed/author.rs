@@ -83,6 +83,7 @@ impl Author {
             first: dues[0].request,
             generations: Vec::new(),
             lineage: None,
+            version: None,
         };
         let batch = |due: &Due| {
             let (payload, _) = due.make();

@@ -174,6 +174,7 @@ mod tests {
             first: seq,
             generations: vec![GenerationInfo { len: 0, hash, content }],
             lineage: None,
+            version: None,
         };
         let body = Body::Flight(Verified::sign(header, &Sample::key("s")).signed().clone());
         let (at, lineage) = (Position { epoch, index: seq }, Default::default());

@@ -91,6 +91,7 @@ mod tests {
                 first,
                 generations: vec![GenerationInfo { len: 1, hash, content }],
                 lineage: None,
+                version: None,
             };
             let signed = Verified::sign(header, &Sample::key(key)).signed().clone();
             check_old(signed, (5, 10), None, &mesh, StreamId(0)).is_some()

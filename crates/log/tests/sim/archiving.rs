@@ -1006,7 +1006,7 @@ fn damage_to_every_copy_raises_an_alarm_though_a_spare_has_never_been_heard() {
         KEEPERS.into_iter().for_each(|host| world.read(host, 2..3));
         load.run(500, world);
     }
-    assert_eq!(given_up(world), [2..3]);
+    assert_eq!(given_up(world), Vec::from_iter(Some(2..3)));
     assert!(world.alarmed(KEEPER, "log_cut"));
 }
 

@@ -84,6 +84,7 @@ impl Log {
             first,
             generations: Vec::new(),
             lineage: None,
+            version: None,
         };
         let flight = Flight::sign_packed(header, packer.finish(), &Sample::key(&mesh.node_name(self.writer)));
         self.flights.insert(first, (now, flight.clone()));

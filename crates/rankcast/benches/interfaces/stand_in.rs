@@ -53,6 +53,7 @@ impl StandIn {
                 first: *next,
                 generations: Vec::new(),
                 lineage: None,
+                version: None,
             };
             *next += batches.len() as u64;
             for batch in Flight::sign(header, batches.to_vec(), &self.me.key).batches() {

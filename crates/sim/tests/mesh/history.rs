@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_history::{Found, Record, Wanted, search, segment::PREFIX};
 use rankcast_protocol::{Input, Machine, Output, machine};
 use rankcast_sim::{WALL_START, World};
-use rankcast_topology::{Role, Sample};
+use rankcast_topology::{Format, Role, Sample};
 use rankcast_wire::{
     Counter, Topic,
     disk::{Op, Outcome, Request},
@@ -246,29 +246,39 @@ fn a_removed_receiver_has_a_row_for_each_batch_that_it_missed_and_a_renamed_one_
     }
 }
 
+/// Whether a receiver that was removed while the monitor was away has a row for a later batch, once these have restarted.
+fn has_row_after_its_removal(format: Format, restarted: &[&str]) -> bool {
+    let mut sample = two_paths();
+    sample.draft.format = Some(format);
+    let mut rig = Rig::new(&sample.clone().receiver("y", &["c"]));
+    rig.world.kill(rig.id("y"));
+    rig.world.kill(rig.id("m"));
+    rig.mesh = sample.after(&rig.mesh);
+    rig.apply("b", &rig.mesh.clone());
+    rig.wait(3000);
+    rig.offer();
+    for name in restarted {
+        rig.wait(5000);
+        rig.world.kill(rig.id(name));
+        rig.world.start(rig.id(name));
+    }
+    rig.world.start(rig.id("m"));
+    rig.wait(10_000);
+    records(&mut rig)[0].receivers.iter().any(|it| it.receiver == "y")
+}
+
+#[test]
+fn a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
+    assert!(!has_row_after_its_removal(Format::Five, &["s"]));
+    assert!(!has_row_after_its_removal(Format::Six, &["s"]));
+    assert!(!has_row_after_its_removal(Format::Six, &["s-k1", "s-k2", "s-k3", "s"]));
+}
+
 #[test]
 #[should_panic(expected = "known bug: a restarted keeper does not know a batch's version")]
-fn a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
-    let has_row = |restarted: &[&str]| {
-        let mut rig = Rig::new(&two_paths().receiver("y", &["c"]));
-        rig.world.kill(rig.id("y"));
-        rig.world.kill(rig.id("m"));
-        rig.mesh = two_paths().after(&rig.mesh);
-        rig.apply("b", &rig.mesh.clone());
-        rig.wait(3000);
-        rig.offer();
-        for name in restarted {
-            rig.wait(5000);
-            rig.world.kill(rig.id(name));
-            rig.world.start(rig.id(name));
-        }
-        rig.world.start(rig.id("m"));
-        rig.wait(10_000);
-        records(&mut rig)[0].receivers.iter().any(|it| it.receiver == "y")
-    };
-    assert!(!has_row(&["s"]));
+fn at_format_5_a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
     assert!(
-        !has_row(&["s-k1", "s-k2", "s-k3", "s"]),
+        !has_row_after_its_removal(Format::Five, &["s-k1", "s-k2", "s-k3", "s"]),
         "known bug: a restarted keeper does not know a batch's version"
     );
 }

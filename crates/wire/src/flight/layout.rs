@@ -1,4 +1,4 @@
-//! A header's bytes. They are release 0.4.0's until a flight has a bundle, addressees or a seal. Those go in a tail, which makes
+//! A header's bytes. They are release 0.4.0's until a flight has a bundle, addressees, a seal or a version. Those go in a tail, which makes
 //! that release refuse the whole header, and so never take a bundle for a batch.
 
 use rankcast_topology::{Code, DeploymentId, Hash, KeyId, NodeId, StreamId, Tag, Tail};
@@ -29,7 +29,7 @@ struct Entry {
     valid_for_ms: Option<u32>,
 }
 
-/// Each item starts with its generation's place.
+/// Each item of a list starts with its generation's place.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct More {
@@ -40,13 +40,15 @@ struct More {
     /// As tuples, which spares each the names of its fields.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     seals: Vec<(usize, KeyId, Fingerprint, Tag)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<u64>,
 }
 
 impl From<FlightHeader> for Layout {
     fn from(header: FlightHeader) -> Self {
         let FlightHeader { deployment, stream, signer, epoch, plan, code, accepted, wall, first, .. } =
             header;
-        let (mut entries, mut more) = (Vec::new(), More::default());
+        let (mut entries, mut more) = (Vec::new(), More { version: header.version, ..More::default() });
         for (at, GenerationInfo { len, hash, content }) in header.generations.into_iter().enumerate() {
             let BatchInfo { publisher, request, valid_for_ms, to, seal } = match content {
                 Content::Batch(info) => info,
@@ -107,6 +109,7 @@ impl TryFrom<Layout> for FlightHeader {
             first,
             generations,
             lineage,
+            version: more.version,
         })
     }
 }

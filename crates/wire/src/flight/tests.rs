@@ -31,6 +31,7 @@ fn header() -> FlightHeader {
         first: 70,
         generations: Vec::new(),
         lineage: Some(Lineage { before: 1, after: 2 }),
+        version: None,
     }
 }
 
