@@ -10,4 +10,4 @@ Found by a tester (a model) of the connectors' fixes, on real processes.
 
 **Cost.** A call a second for each such receiver.
 
-**Test.** `test_a_station_that_is_put_back_is_reached_though_the_writer_hears_of_that_last`, in `hosts/test_connectors.py`. It also passes with this fix switched off, so it guards only the outcome. No test shows the fix itself.
+**Test.** `test_a_station_that_is_put_back_is_reached_though_the_writer_hears_of_that_last`, in `hosts/test_connectors.py`. It fails with this fix switched off. At first it did not, as a standby that answers puts the writer's refusal in doubt. Now the standby takes no new call.

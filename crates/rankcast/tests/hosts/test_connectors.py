@@ -366,6 +366,11 @@ def test_a_station_that_is_put_back_is_reached_though_the_writer_hears_of_that_l
     remove(grid, "receiver-2")
     # The gateway asks for the topology's version once a second.
     time.sleep(3)
+    # The standby goes on telling it of versions, but takes no new call. So only the writer says who is gone.
+    grid.kill("standby-1")
+    grid.start("standby-1")
+    time.sleep(3)
+    (grid / "standby-1/api.sock").unlink()
     sh("ip rule add pref 100 lookup local", "ip rule del pref 0")
     cuts = [
         f"pref 10 ipproto udp sport {port[outside]} dport {port[inside]} blackhole"
