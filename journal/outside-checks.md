@@ -33,7 +33,28 @@ The next testers had cores of their own, on a machine with a load of 30 to 80. T
 
 That check of a record left out the promises on the full load, the codec, links' timing, access, bounds at sources and receivers, clients, connectors and tools. It saw old batches' ages up to 1.8 s too high.
 The clients' fixer then had ten new seeds of that checker break no rule, with one new excuse that nobody else has read: a stale batch may stay `lacking` after a kill. Ages were too high in nearly all.
-No tester has tried the mends to the log, clients, groups and history after cb72d3a3, or anything after a1c1b8e4.
+
+Five more testers lost much of their time to failures of their model's service. Two of them only read, and ran nothing.
+
+| part | build | minutes | finds | caused by a fix | runs under load and faults |
+| --- | --- | --- | --- | --- | --- |
+| the core, and the check of a record | 974a9643 | 47 | 2 | not counted | Eight, with hosts as namespaces and power cuts, and 549,000 deliveries. Four held. Four were flagged by the harness or the older checker. |
+| clients and connectors | 974a9643 | 41, most of them lost | 4 | not counted | Two held, with 48,148 batches. |
+| the operator's tools | 974a9643 | reading only | 0 | | None. |
+| fixes to the log and naming | bf168322 or before | reading only | 0 | | None. |
+| fixes to clients and gateways | bf168322 or before | about 40 | 5 | not counted | None was reported. |
+
+The last ones had three to five cores each, on a machine with a load of 15 to 140.
+
+| part | build | minutes | finds | caused by a fix | runs under load and faults |
+| --- | --- | --- | --- | --- | --- |
+| the core, and the check of a record | e31defc5 | 48 | 9 | 3, and 2 new halts | 30, with 2,840 faults, 387,716 acknowledgements and 3.88 million deliveries. 23 held. Four lagged on starved cores, and held when run again. Three showed known issues. Of 155 with damaged disks, 8 showed finds and one a fault of the harness. |
+| clients and connectors | e31defc5 | 55 | 15 | 7 | 13 held, with 386 faults, as did 848 kills of subscribers and 960 files. One with plain gRPC failed its verdict after the harness had rewound the keepers' disks. |
+| the operator's tools | e31defc5 | 50 | 8 | 1, and 3 in new guards or formats | 41 of operators' steps, with upgrades from 0.4.0 and 0.5.0: 38 held, and three lost batches after most keepers' disks were wiped. Ten more were void. Of 122 forks, five gave an `ambiguous` gap at format 5. |
+| fixes to repair and naming | e31defc5 | 54 | 1 | 1 | About 105 of the lab and 14 of its own held, 11 of those mixed with older releases. No honest relay was named. |
+
+That check of a record covered exact bytes, order, recovery, ages, sealing, receipts and replies. It left out the full load, the codec, failover's timing, snapshots, access, links, the C client, connectors, tools and bounds.
+Nobody has tried the embedded receiver, the real systemd units, relays that forge receipts, or a run of hours.
 
 ## Toward 0.5.0
 
