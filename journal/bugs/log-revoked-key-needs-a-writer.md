@@ -6,4 +6,6 @@
 
 **Cause.** The writer signs such a flight anew for each read, and no keeper stores that signature. A fix would have it sign them all after the revocation, and have keepers save the headers.
 
+**Why it is left.** Keepers would have to read their whole logs after a revocation, and keep a signature for each flight in a new kind of file. That came too late to be tried by a tester before the release. No batch is lost by the wait, as nothing ages while no source runs.
+
 **Test.** `batches_under_a_key_that_was_revoked_while_a_source_ran_…` is an expected failure.

@@ -11,5 +11,3 @@
 **Tests.** `a_damaged_keeper_that_cannot_write_makes_the_log_forget_no_request_…` failed without the fix. `an_era_waits_for_the_salvage_…` holds what the early salvage was for.
 
 **Cost.** One more field in a damaged keeper's reports. Its era may open one attempt later, about a second.
-
-**A lead that did not hold.** `make_way` frees nothing once a salvage has been adopted and not stored. But a full keeper makes way at each failed write before that, so by the time of an order it has nothing due left. This is by reading.

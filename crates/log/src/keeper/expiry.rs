@@ -85,6 +85,7 @@ impl Replica {
             self.oldest = self.oldest.max(ordered);
         }
         let due = self.retention.due.max(self.oldest);
+        self.store.due = due;
         // Damage sends batches to the archive before they are due, even where no others are kept there.
         let keeps = group.keeps_due_batches() || due < self.store.index().base().next;
         let bound = self.bound(group);

@@ -143,6 +143,10 @@ pub struct Store {
     faults: Faults,
     /// A full disk has made it let go of all below this number, since the keeper last looked.
     pub shed: Option<Seq>,
+    /// All below this number is due, as the keeper last saw.
+    pub due: Seq,
+    /// Damage has sent the batches below this number to the archive, whether or not they were due.
+    archived_early: Seq,
     /// The last write failed for lack of room.
     lacks_room: bool,
     /// Present until all that the archive held before the start has been found.
@@ -201,6 +205,8 @@ impl Store {
             salvage: loaded.salvage,
             faults: Faults::default(),
             shed: None,
+            due: 0,
+            archived_early: 0,
             lacks_room: false,
             reindex: loaded.reindex,
             room: None,

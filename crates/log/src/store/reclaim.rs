@@ -29,6 +29,7 @@ impl Store {
     /// The same for damaged entries, which cannot wait for a segment to fill. A later call finds them in a checkpoint.
     /// If none can be written, they are stranded instead.
     pub fn archive_damage(&mut self, index: u64) {
+        self.archived_early = self.archived_early.max(self.index.at(index).1);
         if self.is_failing() {
             return self.strand(index);
         }
@@ -61,11 +62,13 @@ impl Store {
 
     /// The disk is full, so the oldest part of the archive makes way. If that is not enough, the next write fails too.
     pub fn make_way(&mut self, out: &mut Outbox) {
-        // Salvaged batches may not be due.
+        // A start needs all that it found, until the disk has heard of the salvage.
         if self.is_salvage_unrecorded() {
             return;
         }
-        let floor = self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(self.index.base().next);
+        let due = if self.due < self.archived_early { self.due } else { Seq::MAX };
+        let floor =
+            self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(due).min(self.index.base().next);
         self.reindex.take_if(|_| floor > 0);
         self.drop_below(floor, out);
         self.shed = self.shed.max(Some(floor));

@@ -200,6 +200,7 @@ impl Store {
         let (mut base, charter, spans, oldest) =
             (salvage.base.clone(), salvage.charter.clone(), salvage.spans.clone(), salvage.oldest);
         base.attach(Some(salvage.annex.clone()));
+        self.archived_early = base.next;
         self.reset(base, charter, floor, commit, out);
         spans.into_iter().for_each(|span| self.patches.add(span));
         self.patches.save_list(self.label, out);

@@ -872,10 +872,22 @@ enum Mishap {
     BadMiddle,
 }
 
+/// What the survivor's disk is like from then on.
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Sound,
+    ReadOnly,
+    Full,
+}
+
 /// Harms the segments that lie so far from the end of the only log that is left, and gives an order. That must lose no
 /// batch whose bytes are still there.
-fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &str) {
+fn check_order_after(mishaps: &[(usize, Mishap)], disk: Disk, failure: &str) {
     let (world, load) = (&mut keeping(12, 600, None), &mut Load::new());
+    if disk == Disk::Full {
+        // It would let due batches go.
+        world.amend(|topology| topology.retention = ms(300_000));
+    }
     let payload = |request: u64| format!("batch {request:04} {:2000}", "").into_bytes();
     for request in 1..=300 {
         let publish = Publish { payload: payload(request).into(), ..publish("p", request) };
@@ -908,10 +920,23 @@ fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &
             _ => disk::Op::Replace { file, bytes: bytes.into() },
         });
     }
-    world.hosts[KEEPER].disk.failing_syncs = is_read_only.then_some(0);
+    match disk {
+        Disk::Sound => {}
+        Disk::ReadOnly => world.hosts[KEEPER].disk.failing_syncs = Some(0),
+        Disk::Full => world.hosts[KEEPER].disk.capacity = Some(0),
+    }
+    if disk == Disk::Full {
+        // It fails many writes before its peers can copy.
+        world.cut.extend(KEEPERS.map(|peer| (peer, KEEPER)));
+    }
     KEEPERS.into_iter().for_each(|host| world.start(host));
     world.run(ms(500));
     world.order(|stream| stream.era += 1);
+    if disk == Disk::Full {
+        world.run(ms(20_000));
+        world.cut.clear();
+        world.run(ms(10_000));
+    }
     world.run(ms(10_000));
     let end = world.extent(SOURCE).expect("the era opens").voids[0].start;
     assert!((end..=300).all(|seq| harmed.contains(&seq)), "{failure}: from {end} on");
@@ -919,7 +944,7 @@ fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &
     let mut peer = Survivor::of(world, KEEPER + 1);
     let lacking = Vec::from_iter((1..=300).filter(|&seq| !harmed.contains(&seq) && !peer.serves(seq)));
     assert!(lacking.is_empty(), "{failure}: {lacking:?} after {mishaps:?}");
-    world.hosts[KEEPER].disk.failing_syncs = None;
+    (world.hosts[KEEPER].disk.failing_syncs, world.hosts[KEEPER].disk.capacity) = (None, None);
     load.run(5000, world);
     load.finish(world);
     let lost = world.writer(SOURCE).unwrap().lost();
@@ -929,25 +954,25 @@ fn check_order_after(mishaps: &[(usize, Mishap)], is_read_only: bool, failure: &
 
 #[test]
 fn an_order_loses_only_the_batches_of_a_segment_that_its_one_survivor_lacks() {
-    for (back, is_read_only) in [(2, false), (4, true), (9, false), (9, true)] {
-        check_order_after(&[(back, Mishap::Removed)], is_read_only, "sound batches are given up");
+    for (back, disk) in [(2, Disk::Sound), (4, Disk::ReadOnly), (9, Disk::Sound), (9, Disk::ReadOnly)] {
+        check_order_after(&[(back, Mishap::Removed)], disk, "sound batches are given up");
     }
 }
 
 #[test]
 fn an_order_opens_its_era_on_a_read_only_survivor_with_a_bad_sector_at_a_segments_start() {
-    check_order_after(&[(3, Mishap::BadStart)], true, "sound batches are given up");
+    check_order_after(&[(3, Mishap::BadStart)], Disk::ReadOnly, "sound batches are given up");
 }
 
 #[test]
 fn an_order_loses_no_sound_batch_to_damage_in_a_segment_and_in_the_checkpoint_that_lists_it() {
     use Mishap::*;
-    for (mishaps, is_read_only) in [
-        (&[(2, BadStart), (3, BadMiddle)][..], false),
-        (&[(3, BadStart), (4, BadStart)], true),
-        (&[(3, Removed), (4, Removed)], false),
+    for (mishaps, disk) in [
+        (&[(2, BadStart), (3, BadMiddle)][..], Disk::Sound),
+        (&[(3, BadStart), (4, BadStart)], Disk::ReadOnly),
+        (&[(3, Removed), (4, Removed)], Disk::Sound),
     ] {
-        check_order_after(mishaps, is_read_only, "sound batches are given up");
+        check_order_after(mishaps, disk, "sound batches are given up");
     }
 }
 
@@ -956,9 +981,16 @@ fn an_order_loses_no_sound_batch_to_damage_in_a_segment_and_in_the_checkpoint_th
 fn an_order_loses_no_sound_batch_to_such_damage_among_due_batches() {
     check_order_after(
         &[(9, Mishap::BadStart), (10, Mishap::BadMiddle)],
-        false,
+        Disk::Sound,
         "known bug: sound batches are given up",
     );
+}
+
+#[test]
+fn a_full_survivor_makes_no_way_with_batches_that_damage_has_sent_to_its_archive_early() {
+    for mishaps in [&[(2, Mishap::BadStart)][..], &[(3, Mishap::Removed), (5, Mishap::Removed)]] {
+        check_order_after(mishaps, Disk::Full, "sound batches are given up");
+    }
 }
 
 #[test]

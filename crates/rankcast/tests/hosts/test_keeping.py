@@ -116,3 +116,15 @@ def test_a_site_that_is_installed_again_out_of_the_relays_reach_uses_no_number_t
     with known_bug("a site that is installed again passes for a new deployment"):
         assert sent.returncode, f"it acknowledged number {sent.stdout}"
     assert "relay" in sent.stderr, sent.stderr
+
+
+def test_a_new_deployment_needs_no_relay_though_its_source_has_restarted(grid: Grid) -> None:
+    grid.init()
+    grid.start("source-1")
+    grid.kill("source-1")
+    grid.start(*LOG)
+    (grid / "batch").write_text("first")
+    sent = grid.run("publish", "source-1", "--timeout", "8s", str(grid / "batch"))
+    assert not sent.returncode or "relay" in sent.stderr, sent.stderr
+    with known_bug("a new deployment passes for one whose keepers have lost their disks"):
+        assert not sent.returncode
