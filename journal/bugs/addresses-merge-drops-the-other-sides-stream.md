@@ -6,13 +6,13 @@
 
 **Cause.** A merge is built on one side, and keeps nothing that only the other has. So the stream got a new id and era.
 
-**Fix.** It is built on the side that has such a stream, with the signer's own operators and `failover`. Ids are counted, so only one side can have a stream whose id the other has not given out.
+**Fix.** It is built on the side that has such a stream, and takes in the signer's own undisputed nodes and links, operators and `failover`. Ids are counted, so only one side can have a stream whose id the other has not given out.
 
-**What I did not choose.** Taking each of the other side's things in, with all that a version records of them. That repeats the whole merge for every field.
+**What failed.** In 605d1aae I only swapped the sides. A tester (a model) of that fix found five faults on real processes. The signer's own new nodes lost their ids, which cost a command at format 5 and had merges refused. And `apply` took the merge for one from the other side, so it skipped its checks of quorums and slips.
 
-**Cost.** Receivers and relays that the signer's own side has added are then added anew, as the other's were before. A new sealed stream needs a key that was an operator's on its side, and is otherwise refused.
+**Cost.** A new sealed stream needs a key that was an operator's on its side, and is otherwise refused.
 
 **What stays.** If each side has added a stream, both have one id, which every stored header signs. Both start anew. `sign` now says that their batches are given up, and the runbook says to drain them first. That is an expected failure.
-Below format 6 the merge also stays on its own side if that has new sources or keepers, whose log would otherwise be at risk.
+Below format 6, a new stream's sources and keepers get new ids if the other side has added nodes too, and its log may then need a restart.
 
-**Tests.** `a_merge_from_either_side_keeps_a_stream_that_one_has_added`, which was seen to fail without the fix, and the two after it, in `cli/slips.rs`.
+**Tests.** `a_merge_from_either_side_keeps_a_stream_that_one_has_added` and the four after it, in `cli/slips.rs`. That one was seen to fail without the fix, and the two called `a_merge_that_keeps_…` without its mend.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Format, Hash, NodeId, Past, PublicKey, Role, StreamId, Topology, era, handover};
+use crate::{Hash, NodeId, Past, PublicKey, StreamId, Topology, era, handover};
 
 /// Far more versions than anybody signs without applying one, in about a kilobyte.
 const MAX_ANCESTORS: usize = 32;
@@ -144,26 +144,22 @@ impl Topology {
         base
     }
 
-    /// The stand-in on which this side's operators sign a merge.
+    /// The stand-in on which this side's operators sign a merge. It keeps all that [`Self::merged_with`] does, and any stream
+    /// whose id only the `other` side has given out, since one with a new id has lost its batches.
     pub fn base_of_merge(&self, other: &Self) -> Self {
-        if !self.yields_to(other) {
-            return self.merged_with(other);
+        let own = self.merged_with(other);
+        if other.streams.keys().all(|&id| id < self.unused.2) {
+            return own;
         }
+        // A version records much about a stream, and little about a node or a link. So those are what is carried over.
         let mut base = other.merged_with(self);
+        base.nodes.extend(own.nodes.into_iter().filter(|&(id, _)| !other.has_given_out(id)));
+        base.links.extend(own.links.into_iter().filter(|&(id, _)| id >= other.unused.1));
+        base.merge_identities([self, other]);
         base.additions.past.former_operators.extend(&other.operators);
-        (base.operators, base.signer) = (self.operators.clone(), self.signer);
-        base.extensions.failover = self.extensions.failover;
+        (base.operators, base.signer) = (own.operators, own.signer);
+        base.extensions.failover = own.extensions.failover;
         base
-    }
-
-    /// Whether a merge should be built on the `other` side. Only the side that it is built on keeps the ids of what it alone has
-    /// added, and a stream with a new id has lost its batches. Below format 6, so may one whose log's members get new ones.
-    pub fn yields_to(&self, other: &Self) -> bool {
-        let is_own_member = |(&id, node): (&NodeId, &crate::Node)| {
-            matches!(node.role, Role::Source | Role::Keeper) && !other.has_given_out(id)
-        };
-        other.streams.keys().any(|&id| id >= self.unused.2)
-            && (self.format >= Format::Six || !self.nodes.iter().any(is_own_member))
     }
 
     /// Whether the two differ in nothing but their places in the line of versions.

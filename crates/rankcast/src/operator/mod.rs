@@ -231,10 +231,9 @@ impl Desk {
             .collect()
     }
 
-    /// Keeps the side that a merge was not built on, which shows `apply` what the merge gives up on purpose.
+    /// Keeps the `other` side of a merge, which shows `apply` what the merge gives up on purpose.
     pub fn note_merge(&self, merged: &Mesh, other: &Mesh) -> Result<()> {
-        let side = self.signed.as_ref().filter(|own| own.yields_to(other)).unwrap_or(other);
-        Ok(folder::write_topology(&self.history.other_side_file(merged.version), side)?)
+        Ok(folder::write_topology(&self.history.other_side_file(merged.version), other)?)
     }
 
     /// Keeps a signed version beside the file, and in the history with the one that it was made from. A node's folder

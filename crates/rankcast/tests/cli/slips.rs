@@ -165,6 +165,52 @@ fn a_merge_keeps_the_other_sides_new_stream_though_its_own_side_has_a_new_operat
     assert!(!report.contains("anew"), "{report}");
 }
 
+/// The side in force has added five relays, and the other the stream `south`, whose file then has both.
+fn fork_of_relays_and_a_stream(format: u8) -> Grid {
+    let grid = monitor_at(format);
+    second_desk(&grid);
+    add_stream(&grid, "bob/topology.toml", "south");
+    grid.ok("topology sign bob");
+    let mut text = grid.read("topology.toml");
+    for at in 0..5 {
+        let key = grid.ok(&format!("keygen node r{at}"));
+        text += &format!(
+            "\n[[node]]\nname = 'r{at}'\nrole = 'relay'\nkey = '{}'\naddress = '127.0.8.1:700{at}'\n\
+             [[link]]\nname = 'r{at}--relay-1'\nends = ['r{at}', 'relay-1']\n",
+            key.trim()
+        );
+    }
+    grid.write("topology.toml", text);
+    grid.ok(APPLY_NOW);
+    add_stream(&grid, "topology.toml", "south");
+    grid
+}
+
+#[test]
+fn a_merge_that_keeps_the_other_sides_new_stream_keeps_its_own_sides_undisputed_nodes_too() {
+    // Below format 6 the stream's four nodes dispute as many ids.
+    for (format, kept) in [(5, 4..5), (6, 0..5)] {
+        let report = fork_of_relays_and_a_stream(format).ok("topology sign --merge bob/topology.signed");
+        assert!(!report.contains("starts anew"), "{report}");
+        kept.for_each(|at| assert!(!report.contains(&format!("node r{at} is added anew")), "{report}"));
+    }
+}
+
+#[test]
+fn a_merge_that_keeps_the_other_sides_new_stream_excuses_no_slip_of_its_own_side() {
+    let grid = fork_of_relays_and_a_stream(6);
+    let whole = grid.read("topology.toml");
+    let (own, _) = whole.split_once("\n[[stream]]\nname = \"south\"").unwrap();
+    grid.write("topology.toml", own.replacen("era = 0", "era = 0\nexpire_before = 9", 1));
+    grid.ok("topology sign");
+    grid.write("topology.toml", &whole);
+    grid.ok("topology sign --merge bob/topology.signed");
+    grid.fails(APPLY_NOW, "north would expire its batches before 9");
+    go_back(&grid);
+    grid.ok("topology sign --merge bob/topology.signed");
+    grid.ok(APPLY_NOW);
+}
+
 #[test]
 #[should_panic(expected = "known bug: both streams have one id")]
 fn a_merge_keeps_the_streams_that_each_side_has_added() {
