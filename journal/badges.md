@@ -26,7 +26,7 @@ Topologies disagree about the latest ids, which are the highest, so those are li
 Topologies keep the badges of ids that have gone, so deletions and renamings leave the sum as it was. If a receiver lacks one of those ids, it goes by its id, unless a merge or a rival version has put that in doubt. If the sums differ and nothing explains it, or its id is in doubt, it gives an `ambiguous` gap.
 Batches of format 5 have no badges, but a sum over the names and 4 B of each of the highest 32, and follow the same rule. At first they had no sum. An abandoned version that lingered as a rival then turned every later command for its new nodes into a gap.
 
-What is left: a receiver can misjudge a batch from a fork that it has not yet heard of, if a source of 0.5.0 sent it, or below format 6. From there on, one that has never heard of an id in the sum [waits](bugs/addresses-large-addition-beyond-a-fork.md).
+What is left: a receiver can misjudge a batch from a fork that it has not yet heard of, if a source of 0.5.0 sent it, or the receiver lacks an id in the sum. That also takes over 32 addressees added since the fork.
 
 ## Sources and keepers
 

@@ -1,17 +1,17 @@
-# A receiver took another's command after a fork had added over 33 to its group
+# A receiver takes another's command after a fork has added over 33 to its group
 
-Argued to have no fix by one model, and to have one by a second reader (a model). A third reproduced it in the simulator, with a receiver that gets batches and no gossip.
+It is open. A second reader (a model) proposed a fix, and another model built it.
 
-**How it showed.** One side of a fork added 40 receivers to a group. The other side gave the first of their ids to a substation outside it, which delivered the group's command.
+**How it shows.** One side of a fork adds 40 receivers to a group. The other side gives the first of their ids to a substation outside it, which delivers the group's command. In the simulator that took a receiver that got batches and no gossip. With gossip, the rival version came first, and it gave an `ambiguous` gap.
 
-**Cause.** A batch lists 32 badges, and a sum over the rest. A receiver that had never heard of an id in the sum could not check it, and went by its id.
+**Cause.** A batch lists 32 badges, and a sum over the rest. A receiver that has never heard of an id in the sum cannot check it, and goes by its id.
 
-**Fix.** It waits, as it does for a sealed batch's key, until its own version or a rival has counted that far. So nodes now also keep and show a rival that has only given out more ids. The wait ends with a notice if the batch expires first.
+**What failed.** In 95dffe9d it waited until its own version or a rival had counted that far. That closed the bug for 1 to 80 additions. But a tester (a model) of the fix showed on real processes that a rival may never be held, as when the receiver's side has replaced its operator's key. One command to the group then stopped the stream at every receiver on that side, for the 20 s that each was watched. That is worse than the bug, and takes no withheld gossip, so the fix was undone.
 
-**What I did not choose.** An `ambiguous` gap at once would lose commands whenever a large addition is still spreading. More badges would only move the limit, and lengthen every batch for a large group.
+| not built | why |
+| --- | --- |
+| Wait a few seconds, then give an `ambiguous` gap | A receiver that returns over a narrow link after a large addition would lose its commands, with no fork at all. |
+| Wait a few seconds, then go by the id | It leaves the bug wherever it was seen. |
+| List more badges | It only moves the limit, and lengthens every batch for a large group. |
 
-**Cost.** After a version adds over 32 receivers, a batch for them all holds up each receiver that lacks the version, addressee or not, until it has come. That shows as `falling_behind`. Smaller additions cost nothing.
-
-**What stays.** At format 5 the id still decides, which is an expected failure. Relays of 0.5.0 pass on no rival that has only given out more ids, so a wait there could last until the batch expired.
-
-**Tests.** `a_receiver_takes_no_command_for_a_group_that_an_unknown_fork_has_enlarged_by_many` and `a_receiver_that_never_learns_of_a_large_addition_…`, in `sim/tests/mesh/addresses.rs`. The first was seen to fail without the fix. The former expected failure in `wire/tests/addressees.rs` now holds for 1 to 80 additions.
+**Test.** `a_group_that_an_unknown_fork_has_enlarged_by_many_…`, in `wire/tests/addressees.rs`, is its expected failure.

@@ -7,7 +7,7 @@ A model went through the known ones, and argued from the code. Each was checked 
 | A receiver that only the far side of a fork lists cannot read under the near side's new key. | No signer had both keys. Halting the source would cost every substation its commands. It reads what is kept once the fork is merged. | The source could wrap its key for receivers that only a rival has ever listed, which undoes no removal. But a version that a second operator signed and dropped has the same bytes as one in force, and one lying relay can show it. A machine that was never admitted would get every later key. |
 | At format 4 a fork of the log goes unseen once in four million, and receivers of 0.4.0 see none behind a gap. | Those receivers misread any wider hash, and their code cannot change. Raising the format ends it. | A second hash behind the header would help only upgraded receivers in a mesh that still has old ones. It is possible, and needs a second history in logs and positions. There is now an expected failure. |
 | A command of 0.4.0 is stale if that release serves it from a halted log, or its writer never returns. | In the first no new code runs. In the second the only clock that dated it has gone. | Keepers of 0.4.0 store no reading of their own clocks. That leaves wall clocks, by which a stale command could look fresh. |
-| A receiver can take another's batch from a fork that it has not heard of. | A source of 0.5.0 signs only ids. Any other lists 32 addressees, so the fork must have added more to one group. | At format 5 it took only two, which tags of the names have mended. Doubting every unknown id would cost commands whenever a large addition is still spreading. The first case has an expected failure. |
+| A receiver can take another's batch from a fork that it has not heard of. | A source of 0.5.0 signs only ids. Any other lists 32 addressees, so the fork must have added more to one group. | At format 5 it took only two, which tags of the names have mended. Doubting every unknown id would cost commands whenever a large addition is still spreading. Both cases have expected failures. |
 | Clients of 0.4.0 see others' batches as `expired` gaps. | Their code ends at an unknown event or cause, and at a number that no event covers. | An empty batch in its place would be acted on. |
 | A sole uplink can withhold everything. | There is no other path. | Nothing. |
 | A link stays down if its far end has a new key beyond a fork. | Taking keys from rival versions would let an abandoned one admit a machine. | A machine that rotated its key still answers with the previous one. A replaced one has only the signed version to show, as in the first row. |
@@ -25,5 +25,5 @@ It read the code, and built none of these alternatives.
 
 | what | verdict |
 | --- | --- |
-| A fork has added over 33 to a group. | **The argument fails.** A receiver need not doubt ids that it does not know. It could wait for the version or rival that has them, as it waits for a sealed stream's key. That is [built](addresses-large-addition-beyond-a-fork.md), for format 6. |
+| A fork has added over 33 to a group. | **The argument fails.** A receiver need not doubt ids that it does not know. It could wait for the version or rival that has them, as it waits for a sealed stream's key. That was [built, and undone](addresses-large-addition-beyond-a-fork.md). |
 | A removed reader reads a sealed stream whose writer is cut off with its keepers. | It holds. A log cannot tell a cut that hides a removal from any other, so it would have to halt at every cut from its operators. `a_removed_reader_cannot_read_what_a_log_seals_…`, in `crates/sim/tests/mesh/sealed.rs`, is its expected failure. |

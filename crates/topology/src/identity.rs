@@ -43,9 +43,6 @@ pub struct Identities {
     /// Its format is 5, and has been 6. Badges are still recorded, for the batches of that time.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_lowered: bool,
-    /// Where batches from beyond a fork are judged: the first counted id that no rival version has given out.
-    #[serde(skip)]
-    unused_by_rivals: Option<NodeId>,
     /// In the stand-in for a merge: the nodes of both sides.
     #[serde(skip)]
     merged: Vec<Member>,
@@ -111,11 +108,6 @@ impl Topology {
         id < self.unused.0 || self.nodes.contains_key(&id) || self.extensions.identities.retired.contains(&id)
     }
 
-    /// Whether this version or a rival that it has seen has counted as far as an id.
-    pub fn has_heard_of(&self, id: NodeId) -> bool {
-        self.has_given_out(id) || Some(id) < self.extensions.identities.unused_by_rivals
-    }
-
     /// The named ids that this version or an earlier one has given out.
     pub(crate) fn named_ids(&self) -> impl Iterator<Item = NodeId> {
         let Identities { retired, merged, .. } = &self.extensions.identities;
@@ -153,18 +145,15 @@ impl Topology {
         doubts(&self.receiving_members(), &rival.receiving_members())
     }
 
-    /// Whether a `rival` version puts more ids in doubt, or has some for which a receiver may be waiting.
+    /// Whether a `rival` version puts more ids in doubt.
     pub fn numbers_receivers_unlike(&self, rival: &Self) -> bool {
         !self.ids_disputed_by(rival).is_subset(&self.extensions.identities.doubtful)
-            || rival.format >= Format::Six && rival.unused.0 > self.unused.0
     }
 
     /// Doubts the ids that a batch from beyond a fork may use otherwise.
     pub(crate) fn doubt_ids_of(&mut self, rival: &Self) {
         let disputed = self.ids_disputed_by(rival);
-        let own = &mut self.extensions.identities;
-        own.doubtful.extend(disputed);
-        own.unused_by_rivals = own.unused_by_rivals.max(Some(rival.unused.0));
+        self.extensions.identities.doubtful.extend(disputed);
     }
 
     fn members(&self) -> Vec<Member> {
@@ -213,7 +202,6 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
     };
     topology.extensions.identities = Identities {
         is_lowered,
-        unused_by_rivals: None,
         badges: now.iter().filter(is_recorded).map(|member| (member.id, member.badge)).collect(),
         doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),
         retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),

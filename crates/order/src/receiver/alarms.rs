@@ -19,8 +19,8 @@ pub(super) struct Look {
     pub cut_off: bool,
     /// The batches that a subscription waits for and the mesh has not brought, if it is behind.
     pub starved: Option<u64>,
-    /// A subscription waits for the version with a batch's key or addressees.
-    pub lacks_version: bool,
+    /// A subscription waits for the key of a sealed batch.
+    pub lacks_key: bool,
 }
 
 /// Raises each alarm when its trouble begins, and again while that lasts.
@@ -48,7 +48,7 @@ impl Alarms {
         let now = out.now;
         self.told_cut_off.take_if(|at| !look.cut_off || now.since(*at) >= REMIND);
         self.told_behind
-            .take_if(|at| (look.starved.is_none() && !look.lacks_version) || now.since(*at) >= REMIND);
+            .take_if(|at| (look.starved.is_none() && !look.lacks_key) || now.since(*at) >= REMIND);
         let mut raise = |kind: &str, trouble: &str| {
             let mesh = &routes.mesh;
             let links: Vec<_> =
@@ -61,12 +61,9 @@ impl Alarms {
             self.told_cut_off = Some(now);
             raise("not_connected", "nothing recent comes from its source or its keepers");
         }
-        if look.lacks_version && last.lacks_version && self.told_behind.is_none() {
+        if look.lacks_key && last.lacks_key && self.told_behind.is_none() {
             self.told_behind = Some(now);
-            raise(
-                "falling_behind",
-                "the topology version with a sealed batch's key, or a batch's addressees, has not come",
-            );
+            raise("falling_behind", "the topology version with a sealed batch's key has not come");
         }
         if let (Some(before), Some(lag)) = (last.starved, look.starved)
             && lag >= before

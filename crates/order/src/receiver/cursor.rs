@@ -199,9 +199,6 @@ impl Cursor {
                 let is_for_me = batch.is_for(me, topology);
                 if self.forked {
                     break;
-                } else if batch.info().to.are_news_to(me, topology) {
-                    opener.lacks_version = true;
-                    break;
                 } else if is_for_me.is_none() {
                     self.tell_passed(out);
                     let (seqs, cause) = (self.position..self.position + 1, GapCause::Ambiguous);

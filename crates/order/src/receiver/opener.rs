@@ -12,8 +12,8 @@ pub(super) struct Opener {
     pub keys: StreamKeys,
     /// What it has opened in this round, so that subscriptions which keep pace share the work and the memory.
     opened: BTreeMap<Seq, Batch>,
-    /// Whether a batch had to wait for a topology version in this round.
-    pub lacks_version: bool,
+    /// Whether it lacked a key in this round.
+    pub lacks_key: bool,
 }
 
 impl Opener {
@@ -28,7 +28,7 @@ impl Opener {
 
     pub fn begin_round(&mut self) {
         self.opened.clear();
-        self.lacks_version = false;
+        self.lacks_key = false;
     }
 
     /// The batch as it was published. A key that is lacking comes with a later topology.
@@ -38,7 +38,7 @@ impl Opener {
         }
         self.opened.get(&batch.seq()).cloned().or_else(|| {
             let opened = batch.opened(&self.keys);
-            self.lacks_version |= opened.is_none();
+            self.lacks_key |= opened.is_none();
             opened.inspect(|batch| _ = self.opened.insert(batch.seq(), batch.clone()))
         })
     }

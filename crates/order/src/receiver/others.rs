@@ -23,10 +23,7 @@ impl Others {
         let mut last = None;
         for (seq, to) in generation.addressed() {
             let known = last.take().filter(|(same, _)| *same == to);
-            let is_others = known.map_or_else(
-                || to.include(me, topology) == Some(false) && !to.are_news_to(me, topology),
-                |it| it.1,
-            );
+            let is_others = known.map_or_else(|| to.include(me, topology) == Some(false), |it| it.1);
             last = Some((to, is_others));
             if is_others {
                 self.seqs.insert(seq..seq + 1);

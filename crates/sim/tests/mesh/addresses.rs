@@ -1,12 +1,6 @@
 //! Addressed commands, while the topology forks and changes.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rankcast_protocol::{machine, status::Status};
 use rankcast_sim::{Happening, World};
@@ -105,10 +99,6 @@ impl Grid {
     fn read(&mut self, receiver: NodeId) -> Vec<String> {
         let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false };
         self.world.request(receiver, STREAM, subscribe);
-        self.read_on(5)
-    }
-
-    fn read_on(&mut self, seconds: u64) -> Vec<String> {
         let got = |answer| match answer {
             Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
             Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
@@ -116,7 +106,7 @@ impl Grid {
             }
             _ => Vec::new(),
         };
-        self.wait(seconds).into_iter().flat_map(got).collect()
+        self.wait(5).into_iter().flat_map(got).collect()
     }
 }
 
@@ -141,69 +131,6 @@ fn a_receiver_beyond_a_fork_takes_no_command_for_the_one_that_has_its_id_at_the_
             u64::from(expected == "Ambiguous")
         );
     }
-}
-
-/// Adds 40 receivers to the group, which is more than a batch has badges for. None of them runs.
-fn with_a_large_east(sample: Sample) -> Sample {
-    (0..40)
-        .map(|nth| format!("w{nth}"))
-        .fold(sample, |sample, name| with_east(sample.receiver(&name, &["r"]), &name))
-}
-
-fn with_a_far_member() -> Sample {
-    with_east(with_east(sample(Format::Six), "x").link("r", "far").receiver("z", &["far"]), "z")
-}
-
-/// A receiver beyond a fork, or else `x`, hears of no version. The source has enlarged the group, and sends to it and then to all.
-fn behind_a_large_addition(far_side: Option<(Sample, &str)>) -> (Grid, NodeId, Arc<AtomicBool>) {
-    let common = with_a_far_member();
-    let (rig, is_deaf) = crate::sealed::out_of_date(&common, &["x", "z", "other"]);
-    let mut grid = Grid { world: rig.world, mesh: rig.mesh };
-    let (first, mut reader) = (grid.mesh.clone(), grid.id("x"));
-    is_deaf.store(true, Relaxed);
-    ["far", "x", "z"].into_iter().for_each(|name| grid.world.kill(first.node_named(name).unwrap()));
-    grid.apply(with_a_large_east(common).after(&first));
-    grid.wait(5);
-    if let Some((sample, name)) = far_side {
-        let east = sample.after(&first);
-        reader = east.node_named(name).unwrap();
-        for (id, name) in [(grid.id("far"), "far"), (reader, name)] {
-            grid.world.install(id, Sample::key(name), east.clone());
-            grid.world.start(id);
-        }
-    } else {
-        grid.world.start(reader);
-    }
-    grid.offer("s", 1, &["east"], None);
-    grid.offer("s", 2, &[], None);
-    grid.wait(5);
-    (grid, reader, is_deaf)
-}
-
-#[test]
-fn a_receiver_takes_no_command_for_a_group_that_an_unknown_fork_has_enlarged_by_many() {
-    for (far_side, expected) in [
-        (Some((with_a_far_member().receiver("other", &["far"]), "other")), "Ambiguous"),
-        (Some((with_a_far_member().link("far", "idle"), "z")), "Batch"),
-        (None, "Batch"),
-    ] {
-        let (mut grid, reader, is_deaf) = behind_a_large_addition(far_side);
-        assert_eq!(grid.read(reader), [""; 0]);
-        is_deaf.store(false, Relaxed);
-        // A rival is shown again after five minutes, or when a link comes up.
-        grid.world.kill(grid.id("far"));
-        grid.world.start(grid.id("far"));
-        assert_eq!(grid.read_on(20), [expected, "Batch"]);
-    }
-}
-
-#[test]
-fn a_receiver_that_never_learns_of_a_large_addition_gets_a_notice_and_goes_on() {
-    let (mut grid, reader, _) = behind_a_large_addition(None);
-    grid.wait(700);
-    grid.offer("s", 3, &[], None);
-    grid.wait(1);
-    assert_eq!(grid.read(reader), ["Expired", "Expired", "Batch"]);
 }
 
 #[test]

@@ -132,16 +132,6 @@ impl Addressees {
         is_sure.then(|| is_unlisted(receiver))
     }
 
-    /// Whether a receiver must see a later or rival version before it asks [`Self::include`]. More ids are new to it than
-    /// have their badges listed, so nothing shows that the source gives the older ones the same meaning.
-    pub fn are_news_to(&self, receiver: NodeId, topology: &Topology) -> bool {
-        let Some((_, Meaning { badges, .. })) = self.parts() else { return false };
-        let badges = badges.as_chunks().0;
-        badges.len() == MAX_BADGES
-            && topology.badge(receiver).is_none_or(|badge| !badges.contains(&badge.0))
-            && self.ids().iter().nth_back(MAX_BADGES).is_some_and(|&id| !topology.has_heard_of(id))
-    }
-
     /// The ids that a topology has for them, if that can be told. One that it has removed keeps the id that it had.
     pub fn receivers(&self, topology: &Topology) -> Option<BTreeSet<NodeId>> {
         let (ids, meaning) = (self.ids(), self.parts()?.1);
