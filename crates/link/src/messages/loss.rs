@@ -18,17 +18,18 @@ const LONGEST: Duration = Duration::from_millis(500);
 const LUCK: f64 = 2.0;
 /// Loss is heavy above this share plus twice the path's own.
 const EXCESS: f64 = 0.03;
-const MOST_OWN: f64 = 0.3;
+/// The most loss that can count as the path's own.
+pub(super) const MOST_OWN: f64 = 0.3;
 /// For this long after a trial has shown congestion, heavy loss needs no other.
 const PRECEDENT: Duration = Duration::from_secs(2);
 
 /// What heavy loss has turned out to be.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy)]
 pub(super) enum Finding {
-    /// It ended when less was sent. This share had been lost.
-    Congestion(f64),
+    /// It ended when less was sent. That was the loss `before` the trial, in which so many packets `passed`.
+    Congestion { before: Tally, passed: f64 },
     /// It eased, but was still heavy. Either the window is far too large, or the path is lossy too.
-    Unclear,
+    Unclear { before: Tally },
 }
 
 /// The fate of some packets.
@@ -47,7 +48,7 @@ impl Tally {
         self.flight = self.flight.max(more.flight);
     }
 
-    fn total(self) -> f64 {
+    pub(super) fn total(self) -> f64 {
         self.acked + self.lost
     }
 
@@ -101,6 +102,11 @@ impl Loss {
         self.trial.is_some()
     }
 
+    /// Whether more is lost than can count as the path's own, and that is on trial.
+    pub(super) fn is_on_trial_for_most(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| trial.before.share() > MOST_OWN)
+    }
+
     /// Whether frames that lose this share fare far worse than messages do.
     pub(super) fn is_far_above(&self, share: f64) -> bool {
         share > heavy(self.own.max(self.mean))
@@ -147,7 +153,7 @@ impl Loss {
         let before = std::mem::take(&mut self.tally);
         self.since = Some(now);
         if self.congested_at.is_some_and(|at| now - at < PRECEDENT) {
-            return Some(Finding::Congestion(0.0));
+            return Some(Finding::Congestion { before: Tally::default(), passed: 0.0 });
         }
         // Loss that is over within a round trip, as in a fade or when sending starts with a burst, needs no answer.
         self.suspect = !self.suspect;
@@ -168,10 +174,10 @@ impl Loss {
         } else if trial.before.share() <= heavy((tally.lost + LUCK) / tally.total()) {
             None
         } else if own > heavy(self.own) {
-            Some(Finding::Unclear)
+            Some(Finding::Unclear { before: trial.before })
         } else {
             self.congested_at = Some(now);
-            Some(Finding::Congestion(trial.before.share()))
+            Some(Finding::Congestion { before: trial.before, passed: tally.acked.min(trial.window) })
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::SeedableRng;
 use rankcast_wire::Topic;
 
 use crate::{
@@ -168,5 +169,36 @@ fn messages_flow_again_within_three_seconds_however_long_only_pulses_got_through
         pair.assert_never_down();
         let took = pair.ends.each_ref().map(|end| end.messages.first().map(|(at, ..)| at.since(mended)));
         assert!(took.iter().all(Option::is_some), "{took:?} after {seconds} s");
+    }
+}
+
+/// The kB that a long link offers a line of 1.3 Mbit/s with a queue of two packets, and those that arrive, of 100 kB a
+/// second for 30 s. It is declared far wider, and a spell of loss has just had it copy every packet.
+fn narrowed_after_loss(seed: u64) -> (usize, usize) {
+    let mut pair = Pair::new(|terms| (terms.round_trip, terms.capacity) = (ms(600), Some(1_000_000_000)));
+    (pair.delay, pair.random) = (ms(300), SeedableRng::seed_from_u64(seed));
+    pair.run(ms(5_000));
+    let load = |pair: &mut Pair, seconds| {
+        pair.ends[1].messages.clear();
+        let before = pair.ends[0].sent.len();
+        for _ in 0..5 * seconds {
+            pair.send(0, LANE, Topic::Repair, vec![0; 20_000]);
+            pair.run(ms(200));
+        }
+        let offered: usize = pair.ends[0].sent[before..].iter().map(Vec::len).sum();
+        (offered / 1000, 20 * pair.ends[1].messages.len())
+    };
+    pair.loss = [0.4; 2];
+    load(&mut pair, 8);
+    (pair.loss, pair.line[0], pair.queue) = ([0.0; 2], Some(1_300_000), ms(20));
+    load(&mut pair, 15);
+    load(&mut pair, 30)
+}
+
+#[test]
+fn copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue() {
+    for seed in 0..8 {
+        let (offered, arrived) = narrowed_after_loss(seed);
+        assert!(offered < 2 * 30 * 160 && arrived >= 30 * 100, "seed {seed}: {arrived} of {offered} kB");
     }
 }

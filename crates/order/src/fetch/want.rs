@@ -39,6 +39,8 @@ pub(super) struct Want {
     pub refuser: Option<LinkId>,
     /// What links have answered that was not enough alone.
     pub parts: Vec<(LinkId, Bytes)>,
+    /// When this node learned that the log no longer has it.
+    pub gone_at: Option<Time>,
 }
 
 /// One owner's wait for it.

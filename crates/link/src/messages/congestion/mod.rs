@@ -27,7 +27,7 @@ use self::{
     target::{QUEUE, Target},
 };
 use super::{
-    loss::{Finding, Loss, Tally},
+    loss::{Finding, Loss, MOST_OWN, Tally},
     repeats::LONG,
     share::Share,
     slow::{SLOW, Widening},
@@ -53,6 +53,8 @@ const CUT: f64 = 0.9;
 const LEAST_STEP: f64 = 0.04;
 /// Each packet waits for its own bits to be sent, and perhaps for one other's. No smaller window ends that.
 const UNQUEUED: f64 = 2.0;
+/// Copies are futile after a round of so many packets that lost this share. One run of losses seldom does that.
+const FUTILE: (f64, f64) = (64.0, 0.7);
 /// A packet with this share of the most bytes takes as long as a full one to cross a bottleneck.
 const FULL_SIZE: f64 = 0.9;
 
@@ -120,6 +122,14 @@ impl Yielding {
         self.phase = self.phase.after_cut(now, self.window);
     }
 
+    /// A window may be thousands of times the flight that overflowed the path, and then no cut of it would hold anything back.
+    /// A finding on light loss may be chance, and leaves it.
+    fn shed_unused(&mut self, before: Tally) {
+        if before.share() > MOST_OWN && 2.0 * before.flight < self.window {
+            self.resize(before.flight);
+        }
+    }
+
     /// Lets the window double again, and take the room that frames have left.
     fn forget_cuts(&mut self) {
         (self.phase, self.widening) = (Phase::SlowStart, Widening::default());
@@ -128,8 +138,10 @@ impl Yielding {
     /// Starts afresh once the feed is paused. What was lost beside it says nothing of the room without it.
     fn follow_pause(&mut self, now: Instant) {
         // Long bursts of loss pause it too. They leave the path as wide as it was, and copies need the window.
-        if self.gate.drowned.swap(false, Relaxed) && (self.phase.has_found_path_full() || !self.is_unqueued())
-        {
+        // So may the last reports of a fade that has just ended.
+        let is_clear =
+            self.is_unqueued() || self.path.round.round_trip.is_some_and(|least| self.has_no_queue(least));
+        if self.gate.drowned.swap(false, Relaxed) && (self.phase.has_found_path_full() || !is_clear) {
             (self.phase, self.widening) = (Phase::Restart, self.widening.afresh(self.path.least()));
             self.loss.dismiss(now);
             self.resize(FIRST);
@@ -184,21 +196,29 @@ impl Yielding {
         empty.min(self.phase.most_growth(now, self.window, self.loss.is_suspect())).max(LEAST_STEP)
     }
 
-    /// The time between full packets, on a slow path that has been found full.
+    /// The time between full packets, on a slow path that has been found full, or may be. Bursts would overflow a short queue
+    /// in a trial too, and its loss would pass for the path's own.
     fn gap(&self) -> Option<Duration> {
         Some(self.path.least().mul_f64(self.packet / self.window() as f64))
-            .filter(|&gap| self.phase.has_found_path_full() && gap >= SLOW)
+            .filter(|&gap| (self.phase.has_found_path_full() || self.limit.is_some()) && gap >= SLOW)
     }
 
-    /// Whether there is room for copies. Where packets queue, the path is full, and they would only add to its loss.
+    /// Whether there is room for copies. Where packets queue, the path is full, and they would only add to its loss. A short
+    /// queue shows only as loss, which they then fail to mend. They would also spoil a trial of it.
     fn is_idle(&self) -> bool {
+        let fate = self.path.last_round.fate;
         2.0 * self.path.flight() < self.window
+            && !(fate.total() >= FUTILE.0 && fate.share() > FUTILE.1 || self.loss.is_on_trial_for_most())
             && (self.path.busy < QUEUE || self.is_unqueued() && self.path.empty() >= LONG)
     }
 
     /// A copy that stands in for its packet comes late, so only a round's least sample shows a queue.
     fn is_unqueued(&self) -> bool {
-        self.path.last_round.round_trip.is_some_and(|least| least < self.path.empty() + QUEUE)
+        self.path.last_round.round_trip.is_some_and(|least| self.has_no_queue(least))
+    }
+
+    fn has_no_queue(&self, round_trip: Duration) -> bool {
+        round_trip < self.path.empty() + QUEUE
     }
 
     /// The queue that messages may cause, given the one that stands.
@@ -226,11 +246,16 @@ impl Yielding {
         let fate = Tally { acked: acked as f64 / self.packet, lost: lost as f64 / self.packet, flight };
         self.path.round.fate.add(Tally { flight: 0.0, ..fate });
         match self.loss.count(now, sent, fate, self.window) {
-            Some(Finding::Congestion(lost)) => {
+            Some(Finding::Congestion { before, passed }) => {
+                self.shed_unused(before);
                 self.target.overflowed(now, self.target.before_trial);
-                self.cut(now, 0.7_f64.min(1.0 - lost));
+                // If a fade ended during the trial, the loss before it says nothing of the path as it is.
+                self.cut(now, 0.7_f64.min((1.0 - before.share()).max(passed / self.window)));
             }
-            Some(Finding::Unclear) => self.cut(now, 0.5),
+            Some(Finding::Unclear { before }) => {
+                self.shed_unused(before);
+                self.cut(now, 0.5);
+            }
             None => {}
         }
         self.limit = self.loss.limit(now);
@@ -261,6 +286,8 @@ impl Controller for Yielding {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         let (round_trip, base) = (self.path.sample(now - sent, rtt.get()), self.path.least());
         let crossing = base.mul_f64(UNQUEUED / self.path.delivered.max(1.0));
+        // On a trickle, the crossing itself can have become the new normal.
+        let base = self.path.floor.filter(|&floor| base <= floor + crossing).unwrap_or(base);
         let is_full_size = bytes as f64 > FULL_SIZE * f64::from(self.mtu);
         if self.phase.has_found_path_full()
             && is_full_size

@@ -14,6 +14,8 @@ pub(super) struct Path {
     pub declared: Duration,
     /// The least round trip, once there is a sample.
     pub base: Option<Duration>,
+    /// The same, but never raised by a delay that has lasted.
+    pub floor: Option<Duration>,
     /// This end's report and the neighbour's, as last seen.
     pub near: Report,
     pub far: Report,
@@ -45,6 +47,7 @@ impl Path {
     pub fn sample(&mut self, round_trip: Duration, smoothed: Duration) -> Duration {
         let least = |known: Option<Duration>| known.map_or(round_trip, |known| known.min(round_trip));
         let base = *self.base.insert(least(self.base));
+        self.floor = Some(least(self.floor));
         self.queued = round_trip.saturating_sub(base + self.far.wait());
         self.busy = smoothed.saturating_sub(base).min(MOST_LAG);
         *self.round.round_trip.insert(least(self.round.round_trip))
