@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Event, Topic};
@@ -60,6 +61,34 @@ fn a_link_that_its_feed_overfills_is_only_lossy_at_any_capacity_near_64_kbit() {
             logged(&rig)
         );
     }
+}
+
+/// How many of 100 looks find a receiver `silent` that has started behind so long a round trip, which nothing declares.
+fn silences_behind(round_trip_ms: u64) -> usize {
+    let mut rig = Rig::new(&trunk());
+    // A step would end the session.
+    for delay in (50..=round_trip_ms / 2).step_by(50).map(std::time::Duration::from_millis) {
+        rig.set("a", "b", Conditions { delay, ..Conditions::default() });
+        rig.set("b", "a", Conditions { delay, ..Conditions::default() });
+        rig.load(500);
+    }
+    rig.world.kill(rig.id("x"));
+    rig.start("x");
+    rig.load(15_000);
+    let is_silent = |_: &_| {
+        rig.load(100);
+        let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
+        own.streams["s"].state == State::Silent
+    };
+    (0..100).filter(is_silent).count()
+}
+
+/// A head that took 3.1 s was signed within the 3.5 s that `silent` allows, but its nonce has lapsed.
+#[test]
+#[should_panic(expected = "known bug: silent though the source answers in time")]
+fn a_receiver_that_starts_behind_a_round_trip_of_just_over_three_seconds_is_not_silent() {
+    assert_eq!(silences_behind(2600), 0);
+    assert_eq!(silences_behind(3100), 0, "known bug: silent though the source answers in time");
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl Rig {
         self.world.set_conditions(
             link,
             self.id(from),
-            Conditions { delay: Duration::from_millis(1), ..conditions },
+            Conditions { delay: conditions.delay.max(Duration::from_millis(1)), ..conditions },
         );
     }
 

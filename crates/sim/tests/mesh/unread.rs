@@ -74,7 +74,9 @@ fn named_for_undecoded_lies(has_detour: bool) -> Vec<String> {
     halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
     for ends in ["s", "far", "near", "east"].windows(2).filter(|_| has_detour) {
         sample = sample.link(ends[0], ends[1]);
-        sample.draft.links.last_mut().unwrap().drained = true;
+        // A short detour would be the nearest way, which every trail takes anyway.
+        let link = sample.draft.links.last_mut().unwrap();
+        (link.drained, link.delay_ms) = (true, 30.0);
     }
     let mut rig = rig_with(&sample, &["liar"], |honest, me, lane| {
         let liar = lying(honest, me, lane, LieKind::Error);
