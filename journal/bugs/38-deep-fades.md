@@ -65,7 +65,7 @@ Of four traced that still fail, two had a pause begin within a second of the fad
 Going back to the declared window once a link's queue outlasts the real round trip left 5 of 96 too. Neither a pause that outlasts a short loss nor one for a single bad report showed in any trace. They were not changed.
 
 **What is left.** The end of a fade shows only if a full packet took 1 ms to cross, so at 12 Mbit/s or less, and not through a policer. Otherwise the window still needs about six round trips more.
-At 120 kbit/s a few seeds still lose some: `scenarios/failing/fade-to-a-trickle.toml`.
+At 120 kbit/s a few seeds still lost some, [until later](batches-expire-as-a-trickle-ends.md).
 
 **Cost.** Nothing changes on the wire, and only the sender needs the new build. A link that loses 60% of its frames for any reason is without its feed for 3 s and four round trips, even if it mends sooner, and repair stands in.
 On a slow path that has been found full, a message may wait for one packet's gap.

@@ -61,7 +61,12 @@ The rise in long bursts was no regression: on seeds 1 to 96, release 0.5.0 fails
 
 ## Open
 
-- Long bursts, a fade to a trickle (7 of 96 seeds), a kill while requests wait (first at seed 282), starved relays, and the late catch-up below a liar.
+- Long bursts (5 of 192 seeds), starved relays, and the late catch-up below a liar. The fade to a trickle [is fixed](batches-expire-as-a-trickle-ends.md).
+- A kill while requests wait (5 of 1,024 seeds). A run of requests goes to an uplink that answers nothing, and probes win them back one by one, behind newer ones. Two cures failed.
+  One request at a time for an uplink that has lost a race left 10 of 1,024, and the same for any that has not lately answered left 11.
+- Overload that stays on repair: `overload-stays-on-repair`. Relays with 6.1% of a core carry the feed within 40 ms, but after 3 s of overload the lag only grows. At 6.4% it shrinks, and at 5.7% the feed does not fit either.
 - Stale commands beside a returning subscriber, in both tests of `returning.rs`.
 - Of 24 capacities from 56 to 102 kbit/s, three make an overfilled link pass for down or hide a node for 2 s, both before and after. Not traced.
-- A nonce lapses at 3 s. Beyond a round trip of 3.5 s, `silent` is as promised. A second reader (a model) found that this argument leaves out 3 to 3.5 s. At a simulated 3.2 s, though, the receiver's status never said `silent`. So it has no expected failure.
+- A nonce lapses at 3 s. Beyond a round trip of 3.5 s, `silent` is as promised. A second reader (a model) found that this argument leaves out 3 to 3.5 s. A first test of that passed, because its rig put every delay back to 1 ms.
+  `a_receiver_that_starts_behind_a_round_trip_of_just_over_three_seconds_is_not_silent` is now an expected failure. No fix was tried.
+- Each stream's queue of answers assumes the whole link. Four streams of mixed sizes behind one link of 0.7 or 1 Mbit/s lost no owed batch in 12 runs, so no bug is shown.

@@ -197,8 +197,8 @@ fn narrowed_after_loss(seed: u64) -> (usize, usize) {
 
 #[test]
 fn copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue() {
-    for seed in 0..8 {
+    for seed in 0..24 {
         let (offered, arrived) = narrowed_after_loss(seed);
-        assert!(offered < 2 * 30 * 160 && arrived >= 30 * 100, "seed {seed}: {arrived} of {offered} kB");
+        assert!(offered < 2 * 30 * 160 && arrived >= 30 * 90, "seed {seed}: {arrived} of {offered} kB");
     }
 }

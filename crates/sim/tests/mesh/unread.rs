@@ -9,7 +9,7 @@ use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::Input;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Counter, Topic};
+use rankcast_wire::{Action, Counter, Event, Topic};
 
 use crate::{hostile::Deaf, rig::Rig, tamper::*};
 
@@ -74,9 +74,9 @@ fn named_for_undecoded_lies(has_detour: bool) -> Vec<String> {
     halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
     for ends in ["s", "far", "near", "east"].windows(2).filter(|_| has_detour) {
         sample = sample.link(ends[0], ends[1]);
-        // A short detour would be the nearest way, which every trail takes anyway.
+        // A short detour would be the nearest way, which every trail takes anyway. A wide one would let `east` decode.
         let link = sample.draft.links.last_mut().unwrap();
-        (link.drained, link.delay_ms) = (true, 30.0);
+        (link.drained, link.delay_ms, link.capacity_mbit) = (true, 30.0, Some(Capacity::Both(0.3)));
     }
     let mut rig = rig_with(&sample, &["liar"], |honest, me, lane| {
         let liar = lying(honest, me, lane, LieKind::Error);
@@ -88,6 +88,8 @@ fn named_for_undecoded_lies(has_detour: bool) -> Vec<String> {
     for relay in ["east", "west"] {
         assert_eq!(rig.world.counters(rig.id(relay))[Counter::Handled], 20);
     }
+    let first = rig.events.iter().find(|(_, event)| matches!(event, Event::Named { .. }));
+    assert!(first.is_none_or(|(node, _)| node == "s"), "{first:?}: the source was not the auditor");
     named(&mut rig)
 }
 

@@ -1,0 +1,29 @@
+# Copies flood a long link that has narrowed
+
+Found by a tester (a model) of the links, on real processes. f18bcc71 had made it much worse than in 0.5.0.
+
+**How it showed.** A trunk of 300 ms, declared at 1,000 Mbit/s, lost 40% for 8 s. It then carried 1.3 Mbit/s behind a queue of 20 ms, for a stream of 0.8.
+The relay offered it 38 to 49 times its capacity, and 84 to 117 of 427 batches expired at `keep_s = 35`. At 150 ms, where nothing is copied, 2 meshes of 8 lost batches too.
+
+**Cause.** A queue of two packets shows as loss, and never as delay. So only a trial of loss could find the bottleneck, and three things defeated it.
+
+| what a trace showed | fix |
+| --- | --- |
+| Copies went on during the trial, since the window had room. They lost nine packets in ten, which kept copying on. | No copies during a trial of over 30% loss, or after a round that lost 70% of 64 packets or more. |
+| The trial's packets went in bursts of ten, and were lost as before. That passed for the path's own loss. | A trial spaces its packets. |
+| A finding cut a window of 5,699 packets, of which 150 were used. | After over 30% loss, the cut starts from what was in flight. |
+
+| build | seeds that lose owed batches, with a queue of 20 ms | of 8 ms |
+| --- | --- | --- |
+| before | 4 of 8 | 5 of 8 |
+| without spacing | 3 of 16 | 6 of 16 |
+| all three, in a first form | 0 of 32 | 1 of 32 |
+
+With that form the tester's script lost nothing in 4 of 4 meshes, and offered 1.7 to 2 times the capacity. As built, the simulated trunk of 150 ms went from 8 seeds of 24 to none.
+
+**What failed.** The first form applied the first and third rule at any loss. A trial sometimes blames the window for 5% of random loss, and `undeclared_random_loss_does_not_slow_a_log` then failed.
+Calling copies futile at 60% of 32 packets took `long-bursts-on-a-long-trunk` from 4 seeds of 192 to 8. As built it is 5.
+
+**Cost.** A link that really loses that much goes without copies for a round trip or two at a time. Nothing changes on the wire.
+
+**Tests.** `copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue`, and `scenarios/fade-of-a-wide-trunk-after-heavy-loss.toml`. Without the fix, 3 and 5 of their 24 seeds miss their limits.
