@@ -5,19 +5,27 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use rankcast_lab::scenario::LieKind;
+use rankcast_lab::{
+    liar,
+    scenario::{Liar, LieKind},
+};
 use rankcast_protocol::Input;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Counter, Event, Topic};
 
-use crate::{hostile::Deaf, rig::Rig, tamper::*};
+use crate::{
+    hostile::Deaf,
+    rig::{Leave, Rig},
+    tamper::*,
+};
 
-/// A rig whose `liar` lies in all its frames, and holds them back until their `release`.
-fn hoarding(sample: &Sample, release: Arc<AtomicBool>) -> Rig {
+/// A rig whose `liar` lies while it has `leave`, and holds its frames back until their `release`.
+fn hoarding(sample: &Sample, leave: Arc<Leave>, release: Arc<AtomicBool>) -> Rig {
     rig_with(sample, &["liar"], move |honest, me, lane| {
         let (mut hoard, release) = (Vec::new(), release.clone());
-        tampered(lying(honest, me, lane, LieKind::Error), move |liar, input, out| {
+        let script = (Liar::errors("liar".into(), 2), leave.clone() as _);
+        tampered(liar::wrap(honest, me, lane, 1, &[script]), move |liar, input, out| {
             liar.handle(input, out);
             hoard.extend(out.io.actions.extract_if(.., |action| matches!(action, Action::Frames { .. })));
             if release.load(Relaxed) {
@@ -39,7 +47,7 @@ fn named_for_late_lies(victim: Role, failures: usize) -> Vec<String> {
     let others = Vec::from_iter((0..failures).map(|at| format!("y{at}")));
     let sample = others.iter().fold(sample, |sample, name| sample.receiver(name, &["a", "b"]));
     let release = Arc::new(AtomicBool::new(false));
-    let mut rig = hoarding(&sample, release.clone());
+    let mut rig = hoarding(&sample, Arc::new(Leave(u32::MAX.into())), release.clone());
     rig.load(400);
     for failed in ["a", "b"] {
         for name in &others {
@@ -62,6 +70,34 @@ fn a_liar_is_named_for_lies_to_a_relay_under_a_plan_that_is_long_gone() {
 #[test]
 fn a_liar_is_named_for_lies_to_a_receiver_under_a_plan_that_is_long_gone() {
     assert_eq!(named_for_late_lies(Role::Receiver, 10), ["liar"]);
+}
+
+/// Who is named if 20 late lies reach a relay all at once, behind so many milliseconds of true batches that are as late.
+fn named_for_late_lies_behind(true_ms: u64) -> Vec<String> {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "edge");
+    let sample = relays.receiver("x", &["edge"]).attach("m", Role::Monitor, &["liar"]);
+    let (leave, release) = (Arc::new(Leave::default()), Arc::new(AtomicBool::new(false)));
+    let mut rig = hoarding(&sample, leave.clone(), release.clone());
+    rig.load(true_ms);
+    leave.0.store(20, Relaxed);
+    rig.load(400);
+    rig.wait(15_000);
+    assert_eq!((leave.0.load(Relaxed), named(&mut rig)), (0, vec![]));
+    release.store(true, Relaxed);
+    rig.wait(5000);
+    named(&mut rig)
+}
+
+#[test]
+#[should_panic(expected = "known bug: the liar is not named")]
+fn true_batches_that_come_late_do_not_crowd_late_lies_out_of_the_audit() {
+    assert_eq!(named_for_late_lies_behind(0), ["liar"]);
+    for true_ms in [1000, 2000, 2500, 3000] {
+        assert!(
+            !named_for_late_lies_behind(true_ms).is_empty(),
+            "known bug: the liar is not named, at {true_ms}"
+        );
+    }
 }
 
 /// Who is named if the relays below the liar get too little to decode, their receiver is away, and the liar drops what
