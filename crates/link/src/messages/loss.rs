@@ -19,7 +19,7 @@ const LUCK: f64 = 2.0;
 /// Loss is heavy above this share plus twice the path's own.
 const EXCESS: f64 = 0.03;
 /// The most loss that can count as the path's own.
-pub(super) const MOST_OWN: f64 = 0.3;
+const MOST_OWN: f64 = 0.3;
 /// For this long after a trial has shown congestion, heavy loss needs no other.
 const PRECEDENT: Duration = Duration::from_secs(2);
 
@@ -103,7 +103,7 @@ impl Loss {
     }
 
     /// Whether more is lost than can count as the path's own, and that is on trial.
-    pub(super) fn is_on_trial_for_most(&self) -> bool {
+    pub(super) fn is_on_trial_for_much(&self) -> bool {
         self.trial.as_ref().is_some_and(|trial| trial.before.share() > MOST_OWN)
     }
 

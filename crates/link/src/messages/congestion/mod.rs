@@ -27,7 +27,7 @@ use self::{
     target::{QUEUE, Target},
 };
 use super::{
-    loss::{Finding, Loss, MOST_OWN, Tally},
+    loss::{Finding, Loss, Tally},
     repeats::LONG,
     share::Share,
     slow::{SLOW, Widening},
@@ -55,6 +55,8 @@ const LEAST_STEP: f64 = 0.04;
 const UNQUEUED: f64 = 2.0;
 /// Copies are futile after a round of so many packets that lost this share. One run of losses seldom does that.
 const FUTILE: (f64, f64) = (64.0, 0.7);
+/// On a path with this round trip or more, trials come too seldom to afford a wrong finding.
+const FAR: Duration = Duration::from_millis(100);
 /// A packet with this share of the most bytes takes as long as a full one to cross a bottleneck.
 const FULL_SIZE: f64 = 0.9;
 
@@ -123,11 +125,15 @@ impl Yielding {
     }
 
     /// A window may be thousands of times the flight that overflowed the path, and then no cut of it would hold anything back.
-    /// A finding on light loss may be chance, and leaves it.
-    fn shed_unused(&mut self, before: Tally) {
-        if before.share() > MOST_OWN && 2.0 * before.flight < self.window {
+    fn shed_unused(&mut self, flooded: bool, before: Tally) {
+        if flooded && 2.0 * before.flight < self.window {
             self.resize(before.flight);
         }
+    }
+
+    /// Whether the loss that is on trial may come of flooding a long path. A finding on light loss may be chance.
+    fn may_have_flooded(&self) -> bool {
+        self.loss.is_on_trial_for_much() && self.path.least() >= FAR
     }
 
     /// Lets the window double again, and take the room that frames have left.
@@ -200,7 +206,7 @@ impl Yielding {
     /// in a trial too, and its loss would pass for the path's own.
     fn gap(&self) -> Option<Duration> {
         Some(self.path.least().mul_f64(self.packet / self.window() as f64))
-            .filter(|&gap| (self.phase.has_found_path_full() || self.limit.is_some()) && gap >= SLOW)
+            .filter(|&gap| (self.phase.has_found_path_full() || self.may_have_flooded()) && gap >= SLOW)
     }
 
     /// Whether there is room for copies. Where packets queue, the path is full, and they would only add to its loss. A short
@@ -208,7 +214,7 @@ impl Yielding {
     fn is_idle(&self) -> bool {
         let fate = self.path.last_round.fate;
         2.0 * self.path.flight() < self.window
-            && !(fate.total() >= FUTILE.0 && fate.share() > FUTILE.1 || self.loss.is_on_trial_for_most())
+            && !(fate.total() >= FUTILE.0 && fate.share() > FUTILE.1 || self.may_have_flooded())
             && (self.path.busy < QUEUE || self.is_unqueued() && self.path.empty() >= LONG)
     }
 
@@ -245,15 +251,16 @@ impl Yielding {
         let flight = self.path.flight();
         let fate = Tally { acked: acked as f64 / self.packet, lost: lost as f64 / self.packet, flight };
         self.path.round.fate.add(Tally { flight: 0.0, ..fate });
+        let flooded = self.may_have_flooded();
         match self.loss.count(now, sent, fate, self.window) {
             Some(Finding::Congestion { before, passed }) => {
-                self.shed_unused(before);
+                self.shed_unused(flooded, before);
                 self.target.overflowed(now, self.target.before_trial);
                 // If a fade ended during the trial, the loss before it says nothing of the path as it is.
                 self.cut(now, 0.7_f64.min((1.0 - before.share()).max(passed / self.window)));
             }
             Some(Finding::Unclear { before }) => {
-                self.shed_unused(before);
+                self.shed_unused(flooded, before);
                 self.cut(now, 0.5);
             }
             None => {}
