@@ -6,7 +6,7 @@ Found by the expected failure `fade-to-a-trickle`, in 24 of seeds 1 to 192. Trac
 | --- | --- |
 | A trial of loss began in the fade and ended after it. It found congestion, and cut the window by the 98% that the fade had lost: to 8 packets, where 178 had just passed. | A cut leaves what the trial itself got through. |
 | The relay asked just in time, but the receiver gave up 70 ms before the answers came. Its patience ran from its own request, which had waited at the relay. | An answer is awaited for three round trips after its batch is known to be gone. |
-| Loss stretched the nonces' round trip, so up to 104 requests went to a link that answered one in 6 s. Their stale answers kept the window shut after the fade. | Once a request has waited two real round trips, the window goes by the declared one. |
+| Loss stretched the nonces' round trip, so up to 104 requests went to a link that answered one in 6 s. Their stale answers kept the window shut after the fade. | Once a request has waited two real round trips and 3 s, the window goes by the declared one. |
 | The fade's last reports paused the feed, and that reset a window which had just found the link wide again. | The current round's samples count too. |
 | The 87 ms that a packet took to cross had become the new normal, so a slightly quicker one passed for the fade's end. | Crossing is measured from the least round trip ever, where it explains the difference. |
 
@@ -14,10 +14,11 @@ Found by the expected failure `fade-to-a-trickle`, in 24 of seeds 1 to 192. Trac
 | --- | --- |
 | before | 24 of 192 |
 | the first two | 2 of 96 |
-| the first three | 2 of 192 |
+| the first three, without those 3 s | 2 of 192 |
 | all five | FINAL |
 
 The third was tried before, and [changed nothing then](38-deep-fades.md), as the first two hid it. The last two each rest on one seed.
+Without the 3 s it also acted under plain loss, and seed 2 of `slow-to-catch-up-after-spells-of-loss` then met [an older bug](repair-leaves-room-unused.md#open).
 
 **Cost.** If a neighbour neither answers nor refuses, a gap's notice can come three declared round trips later. Nothing changes on the wire.
 

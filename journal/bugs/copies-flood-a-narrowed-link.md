@@ -10,19 +10,25 @@ The relay offered it 38 to 49 times its capacity, and 84 to 117 of 427 batches e
 | what a trace showed | fix |
 | --- | --- |
 | Copies went on during the trial, since the window had room. They lost nine packets in ten, which kept copying on. | No copies during a trial of over 30% loss, or after a round that lost 70% of 64 packets or more. |
-| The trial's packets went in bursts of ten, and were lost as before. That passed for the path's own loss. | A trial spaces its packets. |
+| The trial's packets went in bursts of ten, and were lost as before. That passed for the path's own loss. | Such a trial spaces its packets. |
 | A finding cut a window of 5,699 packets, of which 150 were used. | After over 30% loss, the cut starts from what was in flight. |
+
+A trial does those three only on a path with a round trip of 100 ms or more.
 
 | build | seeds that lose owed batches, with a queue of 20 ms | of 8 ms |
 | --- | --- | --- |
 | before | 4 of 8 | 5 of 8 |
 | without spacing | 3 of 16 | 6 of 16 |
 | all three, in a first form | 0 of 32 | 1 of 32 |
+| as built | 0 of 32 | not run |
 
-With that form the tester's script lost nothing in 4 of 4 meshes, and offered 1.7 to 2 times the capacity. As built, the simulated trunk of 150 ms went from 8 seeds of 24 to none.
+With the first form the tester's script lost nothing in 4 of 4 meshes, and offered 1.7 to 2 times the capacity. 
+
+**What is left.** With a queue of 20 ms, the simulated trunk of 150 ms went from 8 seeds of 24 to 1 of 32, and one with a spell of 30 s from 9 of 16 to 1 of 32. Those two were not traced.
 
 **What failed.** The first form applied the first and third rule at any loss. A trial sometimes blames the window for 5% of random loss, and `undeclared_random_loss_does_not_slow_a_log` then failed.
-Calling copies futile at 60% of 32 packets took `long-bursts-on-a-long-trunk` from 4 seeds of 192 to 8. As built it is 5.
+Calling copies futile at 60% of 32 packets took `long-bursts-on-a-long-trunk` from 4 seeds of 192 to 8. At 70% of 64 it was 5.
+On short lossy links the rules changed every run, and `heavier-loss-on-a-long-trunk` lost two batches at one seed of 512. Applying them only to 70% loss left floods in 2 seeds of 24 at 150 ms.
 
 **Cost.** A link that really loses that much goes without copies for a round trip or two at a time. Nothing changes on the wire.
 

@@ -64,6 +64,9 @@ The rise in long bursts was no regression: on seeds 1 to 96, release 0.5.0 fails
 - Long bursts (5 of 192 seeds), starved relays, and the late catch-up below a liar. The fade to a trickle [is fixed](batches-expire-as-a-trickle-ends.md).
 - A kill while requests wait (5 of 1,024 seeds). A run of requests goes to an uplink that answers nothing, and probes win them back one by one, behind newer ones. Two cures failed.
   One request at a time for an uplink that has lost a race left 10 of 1,024, and the same for any that has not lately answered left 11.
+- A current reader that has just rejoined the feed is up to 1.4 s later than promised, if another wakes far behind just then. The eight seeds of `slow-to-catch-up-after-spells-of-loss` hid that it fails in 7 of 48,
+  and `repair-stays-slow-after-heavy-loss` in 1 of 512. The other reader queues 3 s of answers, the feed then halves the pace of repair, and the relay asks for the lowest numbers first.
+  Putting recent batches first [has cost batches before](23-cancelled-requests-fill-a-trunk.md), so it was not built. `reader-wakes-as-another-rejoins-the-feed` is the expected failure.
 - Overload that stays on repair: `overload-stays-on-repair`. Relays with 6.1% of a core carry the feed within 40 ms, but after 3 s of overload the lag only grows. At 6.4% it shrinks, and at 5.7% the feed does not fit either.
 - Stale commands beside a returning subscriber, in both tests of `returning.rs`.
 - Of 24 capacities from 56 to 102 kbit/s, three make an overfilled link pass for down or hide a node for 2 s, both before and after. Not traced.

@@ -63,6 +63,11 @@ fn named_for_late_lies(victim: Role, failures: usize) -> Vec<String> {
 }
 
 #[test]
+fn a_liar_is_named_for_lies_that_reach_a_relay_half_a_minute_late() {
+    assert_eq!(named_for_late_lies(Role::Relay, 0), ["liar"]);
+}
+
+#[test]
 fn a_liar_is_named_for_lies_to_a_relay_under_a_plan_that_is_long_gone() {
     assert_eq!(named_for_late_lies(Role::Relay, 10), ["liar"]);
 }
