@@ -67,6 +67,8 @@ The rise in long bursts was no regression: on seeds 1 to 96, release 0.5.0 fails
 - A current reader that has just rejoined the feed is up to 1.4 s later than promised, if another wakes far behind just then. The eight seeds of `slow-to-catch-up-after-spells-of-loss` hid that it fails in 7 of 48,
   and `repair-stays-slow-after-heavy-loss` in 1 of 512. The other reader queues 3 s of answers, the feed then halves the pace of repair, and the relay asks for the lowest numbers first.
   Putting recent batches first [has cost batches before](23-cancelled-requests-fill-a-trunk.md), so it was not built. `reader-wakes-as-another-rejoins-the-feed` is the expected failure.
+- `feed-for-one-starves-another-behind-full-trunks`, from a lead of a tester (a model) of the links. Once one receiver rejoins the feed, the other's repairs fall from 200 in 10 s to 23, and 233 to 290 batches expire. With the first away it loses none.
+  The build from before these fixes loses 30 to 233, I think because the first receiver catches up later there. A relay would have to give up its feed for a child that lags, at a cost to those that do not. That was not tried.
 - Overload that stays on repair: `overload-stays-on-repair`. Relays with 6.1% of a core carry the feed within 40 ms, but after 3 s of overload the lag only grows. At 6.4% it shrinks, and at 5.7% the feed does not fit either.
 - Stale commands beside a returning subscriber, in both tests of `returning.rs`.
 - Of 24 capacities from 56 to 102 kbit/s, three make an overfilled link pass for down or hide a node for 2 s, both before and after. Not traced.
