@@ -68,6 +68,7 @@ impl Subscriber {
         let first = self.readings.iter().map(|reading| reading.cursors.len()).sum();
         for (place, start) in (first..).zip(starts) {
             self.readings.push(self.readings[0].optional(Cursor::new(place, start)));
+            self.readings.iter_mut().for_each(|reading| reading.several = true);
         }
     }
 

@@ -27,7 +27,7 @@ pub(super) struct Reading {
     /// When the age of its last batch held.
     pub as_of: Duration,
     /// Whether the subscriber has several streams, so that the deletion of one must not end it.
-    several: bool,
+    pub several: bool,
     /// Whether a receiver has taken the subscription, so that no stream is misspelt.
     accepted: bool,
     /// How many receivers have turned it away in a row. One may only have missed a topology, so it takes them all.

@@ -205,6 +205,48 @@ fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from
     eventually("the third stream's batch", || grid.read("ran") == "taken new");
 }
 
+#[test]
+fn a_run_from_now_gets_no_older_batch_of_a_stream_that_its_receiver_hears_of_late() {
+    let mut grid = two_streams();
+    let publish = |grid: &Grid, word: &str| grid.pipe("publish source-2 --timeout 50s", word.as_bytes());
+    grid.kill("receiver-1");
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok("topology apply --yes --wait 0s --via source-2");
+    eventually("the new stream", || grid.ok("status source-2").contains("east"));
+    publish(&grid, "old");
+    grid.kill("relay-1 relay-2");
+    grid.start("receiver-1");
+    let runs = [("--consumer c", "named"), ("--position at", "plain")].map(|(flags, name)| {
+        grid.write(name, "");
+        let mut command =
+            grid.command(&format!("subscribe receiver-1 {flags} --from now --exec cat>>{name}"));
+        let notices = format!("{name}.notices");
+        let run =
+            Running(command.stderr(std::fs::File::create(grid.path(&notices)).unwrap()).spawn().unwrap());
+        eventually("its state", || grid.read(&notices).contains("north: silent"));
+        (name, run)
+    });
+    grid.start("relay-1 relay-2");
+    publish(&grid, "new");
+    for (name, _run) in runs {
+        eventually("the new batch", || grid.read(name).contains("new"));
+        assert_eq!(grid.read(name), "new");
+    }
+}
+
+#[tokio::test]
+async fn an_added_stream_goes_on_when_the_first_is_taken_away() {
+    let grid = two_streams();
+    let mut subscriber = live(&grid, ["receiver-1"], &["north"]).await;
+    subscriber.add([Start::Oldest("south".into())]);
+    grid.edit("topology.toml", "name = \"receiver-1\"\n", "name = \"receiver-1\"\ntakes = [\"south\"]\n");
+    grid.ok(APPLY);
+    // Long enough for the first stream's call to have ended, and the next to be refused.
+    _ = timeout(Duration::from_secs(2), up_to_batch(&mut subscriber)).await;
+    send(&grid, "source-2", "south");
+    assert_eq!(up_to_batch(&mut subscriber).await.last().unwrap(), "south");
+}
+
 #[tokio::test]
 async fn a_subscriber_waits_for_a_place_at_a_receiver_that_is_full() {
     let grid = Grid::running();
