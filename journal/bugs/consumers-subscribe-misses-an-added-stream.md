@@ -12,6 +12,6 @@
 
 **My wrong guess** was that a stream which is new to the receiver is younger than the run. A tester (a model) started a run from `now` at a receiver that had been off, and it ran commands from before. Such a run now passes over a new stream's batches that are older than itself, and takes those of unknown age for stale. If it is killed while it does that, the next run resumes among them, and only `--max-age` leaves them out.
 
-The same tester found that a subscriber ended with its first stream, though it had been given another. `a_run_from_now_gets_no_older_batch…` and `an_added_stream_goes_on_when…` failed before those two mends.
+The same tester found that a subscriber ended with its first stream, though it had been given another, and that an added stream began at whichever receiver the first was at. `a_run_from_now_gets_no_older_batch…`, `an_added_stream_goes_on_when…` and `an_added_stream_starts_at…` failed before those mends.
 
 **Cost.** A second connection, a call each second, and `all_streams` in `Description`. A receiver of 0.5.0 lacks that field, so there every added stream starts at `--from`. An output may now get another stream's batches without a restart: `--stream` prevents that.

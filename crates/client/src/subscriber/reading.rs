@@ -80,9 +80,10 @@ impl Reading {
         }
     }
 
-    /// One for another stream at the same receivers, which no refusal to open ends.
+    /// One for another stream at the same receivers from the first on, which no refusal to open ends.
     pub fn optional(&self, cursor: Cursor) -> Self {
-        Self { is_optional: true, ..self.beside(vec![cursor]) }
+        let receivers = Rotation::new(self.receivers.all().to_vec());
+        Self { is_optional: true, receivers, ..self.beside(vec![cursor]) }
     }
 
     /// One for others of the subscriber's streams.

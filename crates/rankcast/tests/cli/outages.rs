@@ -248,6 +248,18 @@ async fn an_added_stream_goes_on_when_the_first_is_taken_away() {
 }
 
 #[tokio::test]
+async fn an_added_stream_starts_at_the_first_receiver_wherever_the_others_are() {
+    let mut grid = two_streams();
+    grid.kill("receiver-1");
+    let mut subscriber = live(&grid, BOTH, &["north"]).await;
+    grid.start("receiver-1");
+    grid.pipe("publish source-2 --to receiver-1 --wait all --timeout 50s", b"own");
+    send(&grid, "source-2", "all");
+    subscriber.add([Start::Oldest("south".into())]);
+    assert_eq!(up_to_batch(&mut subscriber).await.last().unwrap(), "own");
+}
+
+#[tokio::test]
 async fn a_subscriber_waits_for_a_place_at_a_receiver_that_is_full() {
     let grid = Grid::running();
     let mut others = Vec::new();
