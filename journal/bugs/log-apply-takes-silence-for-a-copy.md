@@ -17,3 +17,5 @@
 **Tests.** Those in `operator/seats.rs`, and `a_keeper_that_restarts_while_it_copies_shows_as_copying_…`, which failed without its fix. The tester's three scripts pass.
 
 **Cost.** `apply` deletes no running keeper through one that is leaving, or while those that stay copy from each other.
+
+**What the first fix missed,** as a tester (a model) found. It counted the monitor's time from zero, where only the simulator's clock starts. `a_monitors_uptime_counts_from_its_own_start` now checks that on a real node.

@@ -11,3 +11,5 @@
 **Test.** `no_order_deletes_keepers_that_can_go_on_committing_without_the_others` failed without the fix.
 
 **Cost.** Such keepers must be stopped first, or stay as spares.
+
+**What the first fix missed,** as a tester (a model) found. A keeper under a new key counted as waited for, though it may be another machine. And keepers on emptied disks were said to commit. `an_order_gives_keepers_new_keys_only_once_they_can_commit_no_more` has both. So running keepers' keys must change in a version of their own, unless the others hold the log.

@@ -28,6 +28,8 @@ const DOUBT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Overview {
+    /// When it first reviewed anything.
+    started: Option<Time>,
     heard: BTreeMap<NodeId, Heard>,
     newest: BTreeMap<NodeId, Newest>,
     pub logged: Logged,
@@ -113,6 +115,7 @@ impl Overview {
     /// Tells operators of new faults: all of them on a monitor, and elsewhere the node's own.
     pub fn review(&mut self, me: &Identity, everyone: bool, board: &Board, out: &mut Outbox) {
         let mesh = &me.mesh;
+        self.started.get_or_insert(out.now);
         // A monitor holds no plans, so for all that it knows any input may feed a relay.
         let withholding =
             if everyone { self.charges.standing(mesh, board, |_| true, out.now) } else { BTreeSet::new() };
@@ -169,7 +172,7 @@ impl Overview {
                 .collect(),
             linked_keepers: (!everyone)
                 .then(|| board.linked_keepers(me).into_iter().map(|node| mesh.node_name(node)).collect()),
-            uptime_ms: everyone.then(|| now.since(Time(0)).as_millis() as u64),
+            uptime_ms: everyone.then(|| now.since(self.started.unwrap_or(now)).as_millis() as u64),
             writers: writers(mesh, &nodes, everyone),
             nodes,
         }

@@ -126,9 +126,10 @@ impl Session<'_> {
         // The era opens only on all that a keeper holds, if the order names it or the writer hears it.
         let is_awaited = |keeper: &String| {
             let Some(id) = in_force.node_named(keeper) else { return false };
-            order.runs.contains_key(&next.node_name(id))
-                || (next.keeper_key(stream, id) == in_force.key(id)
-                    && reach.is_some_and(|log| hears(log, keeper)))
+            // A new key may be a new machine.
+            next.keeper_key(stream, id) == in_force.key(id)
+                && (order.runs.contains_key(&next.node_name(id))
+                    || reach.is_some_and(|log| hears(log, keeper)))
         };
         self.check_status(Instant::now() + RECENT, |status @ Status { nodes, .. }| {
             if let Some(keeper) = unaccounted(status, &in_force, stream).iter().find(|it| !is_awaited(it)) {
@@ -152,19 +153,19 @@ impl Session<'_> {
                 } else if held > kept {
                     bail!(
                         "nothing was applied: {keeper} holds batches up to {held}, and the restarted log would end at \
-                         {kept}. Keep it among the stream's keepers or spares, within reach of the writer and another \
+                         {kept}. Keep it among the stream's keepers or spares, under its key and within reach of the writer and another \
                          keeper. Or stop it, to give those batches up"
                     );
                 }
             }
             // What they commit until the order reaches them would be lost.
             for seats in heard.iter().flat_map(|(_, log)| &log.seats) {
-                let writes = |keeper: &&String| heard.iter().any(|(node, log)| node.name == **keeper && log.runs.contains_key(*keeper));
+                let writes = |keeper: &&String| heard.iter().any(|(node, log)| node.name == **keeper && log.runs.contains_key(*keeper) && log.disk != Some(DiskStatus::Unseated));
                 let left_out = Vec::from_iter(seats.runs.keys().filter(writes).filter(|it| !is_awaited(it)).cloned());
                 ensure!(
                     left_out.len() < seats.need,
                     "nothing was applied: {} can go on committing batches that the restarted log would lack. Keep them \
-                     among the stream's keepers or spares, within reach of the writer, or stop them first",
+                     among the stream's keepers or spares, under their keys and within the writer's reach, or stop them first",
                     left_out.join(", ")
                 );
             }

@@ -152,12 +152,41 @@ fn no_order_deletes_keepers_that_can_go_on_committing_without_the_others() {
 }
 
 #[test]
+fn an_order_gives_keepers_new_keys_only_once_they_can_commit_no_more() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    for keeper in ["keeper-1", "keeper-2"] {
+        let keys =
+            [format!("keygen show {keeper}"), format!("keygen node new-{keeper}")].map(|it| grid.ok(&it));
+        grid.edit("topology.toml", keys[0].trim(), keys[1].trim());
+    }
+    grid.fails("log restart north --yes --wait 0s", "keeper-1, keeper-2 can go on committing");
+    grid.kill("keeper-1 keeper-2");
+    ["keeper-1/data", "keeper-2/data"].iter().for_each(|data| fs::remove_dir_all(grid.path(data)).unwrap());
+    grid.start("keeper-1 keeper-2");
+    grid.ok("log restart north --yes --wait 0s");
+}
+
+#[test]
+fn a_monitors_uptime_counts_from_its_own_start() {
+    let began = std::time::Instant::now();
+    let mut grid = Grid::new();
+    grid.start("monitor");
+    let uptime =
+        || serde_json::from_str::<Status>(&grid.ok("status monitor --json")).unwrap().uptime_ms.unwrap();
+    eventually("a second", || uptime() > 1000);
+    assert!(u128::from(uptime()) <= began.elapsed().as_millis());
+}
+
+#[test]
 fn an_order_is_not_applied_once_a_keeper_that_it_names_has_restarted() {
     let mut grid = Grid::running();
     grid.publish("a");
     let line = grid.ok("log restart north --print");
     grid.edit("topology.toml", "era = 0\n", &format!("era = 0\n{line}"));
     grid.kill("keeper-1");
+    let is_missed = || grid.run("topology apply", b"").err.contains("nothing is heard of keeper-1");
+    eventually("the first refusal", is_missed);
     grid.start("keeper-1");
     let refusal = || grid.run("topology apply", b"").err;
     eventually("the refusal", || refusal().contains("keeper-1 has restarted since"));
