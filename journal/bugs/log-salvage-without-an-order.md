@@ -10,4 +10,6 @@
 
 **Tests.** `a_damaged_keeper_that_cannot_write_makes_the_log_forget_no_request_…` failed without the fix. `an_era_waits_for_the_salvage_…` holds what the early salvage was for.
 
-**Cost.** One more field in a damaged keeper's reports. Its era may open one attempt later, about a second.
+**What the fix broke,** as another tester (a model) found. An era opened at the damage if its writer did not hear that keeper, or was of 0.5.0. So keepers tell each other too, and hold their promises back until they have copied it. `an_era_waits_for_the_salvage_of_a_survivor_that_only_its_peers_hear` failed without that.
+
+**Cost.** One more field in a damaged keeper's reports, and a byte in gossip. Its era may open one attempt later, about a second.

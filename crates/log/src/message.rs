@@ -286,6 +286,9 @@ pub struct Gossip {
     /// Release 0.5.0 neither gives nor reads this. Nor is it given where no batch is kept past the retention time.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub holdings: Option<Box<Holdings>>,
+    /// See [`MoreNews::salvageable`]. The era's writer may not hear this keeper, or be of release 0.5.0.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    pub salvageable: Option<Position>,
 }
 
 /// Which batches a keeper holds from its floor on.

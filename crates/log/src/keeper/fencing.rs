@@ -189,7 +189,7 @@ impl Replica {
         let is_synced =
             self.is_sound() && self.store.synced().is_some_and(|state| state.fence == grant.fence);
         let Some(source) = grant.fence.source.filter(|_| is_synced) else { return };
-        if self.must_salvage(group, out.now) {
+        if self.awaits_salvage(group, out.now) {
             return;
         }
         let is_leased = self.fencing.marked.is_some_and(|at| out.now < at + LEASE);

@@ -34,6 +34,7 @@ pub struct Peer {
     /// See [`crate::message::News::doubt`].
     pub doubt: Option<u64>,
     pub doubts: Vec<u64>,
+    pub salvageable: Option<Position>,
     pub heard: Time,
 }
 
@@ -249,7 +250,7 @@ impl Replica {
     }
 
     fn gossip(&mut self, from: NodeId, gossip: Gossip, group: &mut Group, out: &mut Outbox) {
-        let Gossip { state, news, cannot_serve, floor, bequest, mut holdings } = gossip;
+        let Gossip { state, news, cannot_serve, floor, bequest, mut holdings, salvageable } = gossip;
         if !cannot_serve {
             self.serving.insert(from, out.now);
         }
@@ -269,6 +270,7 @@ impl Replica {
             has_relay: news.has_relay,
             doubt: news.doubt,
             doubts: news.doubts,
+            salvageable,
             heard: out.now,
         };
         if self.peers.insert(from, peer).is_none_or(|last| last.doubt != news.doubt) && news.doubt.is_some() {

@@ -141,6 +141,7 @@ impl Replica {
             floor: self.told_floor(),
             bequest: self.store.bequest().cloned(),
             holdings: self.stock.own.clone().map(|own| Holdings { wants, ..own }.into()),
+            salvageable: self.salvageable(),
         };
         group.send(peer, &Message::Gossip(gossip), out);
     }

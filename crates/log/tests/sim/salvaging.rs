@@ -14,7 +14,7 @@ use crate::{
     keeping::flows,
     publisher::{Load, publish},
     regrouping::keepers,
-    world::{KEEPER, SOURCE, World, ms},
+    world::{KEEPER, SOURCE, STANDBY, World, ms},
 };
 
 const BATCHES: Seq = 40;
@@ -83,6 +83,7 @@ fn check_order_in(
     world.run(ms(2000) + 2 * world.hosts[a].topology_delay);
     assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, BATCHES + 1, "sound batches are given up");
     assert_eq!(world.writer(SOURCE).unwrap().history(), history);
+    world.cut.clear();
     let load = &mut Load::new();
     assert!(flows(world, load));
     if !world.keeper(a).unwrap().counts() {
@@ -169,6 +170,20 @@ fn a_damaged_keeper_that_cannot_write_makes_the_log_forget_no_request_while_a_so
     world.run(ms(3000));
     let answer = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "job".into() });
     assert!(matches!(&answer, Answer::LastRequest(known) if known.last == 1), "{answer:?}");
+}
+
+#[test]
+fn an_era_waits_for_the_salvage_of_a_survivor_that_only_its_peers_hear() {
+    let world = &mut keeping(1, 600, None);
+    check_order_in(
+        world,
+        |segment| frame_of(segment, 20),
+        1,
+        |world| {
+            (world.hosts[KEEPER].disk.failing_syncs, world.hosts[KEEPER].topology_delay) = (Some(0), ms(700));
+            world.cut.extend([(KEEPER, SOURCE), (KEEPER, STANDBY)]);
+        },
+    );
 }
 
 #[test]
