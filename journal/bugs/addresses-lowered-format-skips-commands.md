@@ -12,6 +12,6 @@
 
 **Cost.** A few bytes of topology, which release 0.5.0 passes over.
 
-**What stays.** A key that changes at format 4, or in a version that 0.5.0 signs, still loses its badge. That matters only for unread batches from an earlier time at format 6.
+**What stays.** A key that changes at format 4, or in a version that 0.5.0 signs, still loses its badge. That matters only for unread batches from an earlier time at format 6. The first is an expected failure.
 
 **Test.** `a_receiver_keeps_its_commands_through_new_keys_before_and_while_the_format_is_lowered`, in `wire/tests/addressees.rs`. The tester's script fails without the fix.

@@ -38,7 +38,8 @@ impl Draft {
         let format =
             self.format.unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE)));
         if format < Format::Five && previous.is_some_and(Topology::records_badges) {
-            let cause = "it must be 5 or 6, or receivers that have had new keys would miss batches that are addressed to them";
+            let cause = "it must be 5 or 6, or receivers that have had new keys would miss batches that are addressed to them. \
+                         If format 6 was signed and never applied, move the version in force from history/ over topology.signed";
             return Err(Mistake::at("format", None)(cause.into()));
         }
         let named = before.clone().filter(|_| format >= Format::Six).flat_map(|t| self.new_log_members(t));

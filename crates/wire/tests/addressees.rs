@@ -253,6 +253,21 @@ fn a_receiver_keeps_its_commands_through_new_keys_before_and_while_the_format_is
 }
 
 #[test]
+#[should_panic(expected = "known bug: format 4 records no badge")]
+fn a_receiver_does_not_pass_over_its_commands_after_a_new_key_while_the_format_was_4() {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("x0", &["r"]);
+    let mut mesh = sample.mesh();
+    let to = Addressees::named(&["x0".into()], &Vec::from_iter(mesh.receivers(STREAM)), &mesh).unwrap();
+    sample.draft.nodes.last_mut().unwrap().key = Sample::key("new").public().to_string();
+    for format in [Format::Four, Format::Six] {
+        sample.draft.format = Some(format);
+        mesh = sample.after(&mesh);
+    }
+    let answer = to.include(mesh.node_named("x0").unwrap(), &mesh);
+    assert!(answer != Some(false), "known bug: format 4 records no badge");
+}
+
+#[test]
 fn a_rekeyed_receiver_at_format_5_does_not_pass_over_its_batch_from_format_6() {
     let (mut sample, base) = first(Format::Five, 1);
     let mut raised = sample.clone();

@@ -1,6 +1,6 @@
 //! `rankcast topology`
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anstream::println;
 use anyhow::Result;
@@ -72,6 +72,7 @@ pub fn run(args: Args) -> Result<()> {
             if other.is_some() || desk.unchanged()?.is_none() {
                 let mesh = desk.sign(key.as_deref(), other.as_ref())?;
                 desk.signed.iter().chain(&other).for_each(|side| show_renewed(side, &mesh));
+                desk.signed.iter().zip(&other).for_each(|(own, other)| show_unlinked([own, other], &mesh));
                 desk.save(&mesh)?;
                 other.iter().try_for_each(|other| desk.note_merge(&mesh, other))?;
                 println!(
@@ -110,6 +111,33 @@ fn check(desk: &Desk) -> Result<()> {
     }
     review(desk.signed.as_ref(), &next);
     Ok(())
+}
+
+/// A node that only one side has may hang on the other side's relays, which have given its links' ids to other links.
+fn show_unlinked(sides: [&Topology; 2], merged: &Topology) {
+    let has = |topology: &Topology, id, name: &String| topology.node_named(name) == Some(id);
+    for side in sides {
+        let kept = side.nodes.iter().filter(|&(&id, node)| has(merged, id, &node.name));
+        let own = kept.filter(|&(&id, node)| !sides.iter().all(|side| has(side, id, &node.name)));
+        let mut unlinked = BTreeSet::from_iter(own.map(|(&id, _)| id));
+        let links = side
+            .links
+            .iter()
+            .filter(|(id, link)| merged.links.get(id).is_some_and(|it| it.name == link.name));
+        while let Some((_, link)) = links
+            .clone()
+            .find(|(_, link)| link.ends.iter().filter(|end| unlinked.contains(&end.node)).count() == 1)
+        {
+            link.ends.iter().for_each(|end| _ = unlinked.remove(&end.node));
+        }
+        for node in unlinked {
+            println!(
+                "  ! node {} may be cut off, as its links get new ids: unless it gets this version, copy topology.signed \
+                 to it, and restart it",
+                side.node_name(node)
+            );
+        }
+    }
 }
 
 /// A merge gives a new id to whatever the two sides disagree about.

@@ -13,14 +13,15 @@ impl Desk {
         let renewed = changes::renewed(&kept, next).into_iter();
         let mut harms = Vec::from_iter(renewed.map(|thing| format!("{thing} would be added anew")));
         if next.format > asked.format.max(kept.format) {
-            harms.push(format!("the format would be {}", u8::from(next.format)));
+            harms.push(format!("the format would be {0}. If that is meant, or in force elsewhere, write `format = {0}` in topology.toml and apply again", u8::from(next.format)));
         }
         for (id, stream) in &next.streams {
             let expired = next.expire_before(*id);
             if kept.streams.contains_key(id)
                 && expired > asked.expire_before(*id).max(kept.expire_before(*id))
             {
-                harms.push(format!("stream {} would expire its batches before {expired}", stream.name));
+                harms.push(format!("stream {} would expire its batches before {expired}. If that is meant, or in force elsewhere, write \
+                     `expire_before = {expired}` in topology.toml and apply again", stream.name));
             }
             let Some((asked, before)) = asked.streams.get(id).zip(kept.streams.get(id)) else { continue };
             if stream.era > asked.era.max(before.era) {

@@ -102,6 +102,18 @@ fn an_expiry_or_a_format_that_was_signed_and_taken_out_again_does_not_come_into_
     }
 }
 
+#[test]
+#[should_panic(expected = "known bug: it passes for a slip")]
+fn a_node_that_lags_is_given_an_expiry_that_is_in_force_elsewhere_though_the_file_has_lost_its_line() {
+    let mut grid = monitor_at(6);
+    grid.start("receiver-2");
+    grid.edit("topology.toml", "era = 0", "era = 0\nexpire_before = 1");
+    grid.ok(APPLY_NOW);
+    grid.edit("topology.toml", "\nexpire_before = 1", "");
+    let refusal = grid.run(&format!("{APPLY_NOW} --via receiver-2"), b"").err;
+    assert!(!refusal.contains("write `expire_before = 1`"), "known bug: it passes for a slip");
+}
+
 /// Adds a stream with a log of its own to a desk's file.
 fn add_stream(grid: &Grid, file: &str, name: &str) {
     let members = ["source", "k1", "k2", "k3"].map(|it| format!("{name}-{it}"));
@@ -194,6 +206,16 @@ fn a_merge_that_keeps_the_other_sides_new_stream_keeps_its_own_sides_undisputed_
         assert!(!report.contains("starts anew"), "{report}");
         kept.for_each(|at| assert!(!report.contains(&format!("node r{at} is added anew")), "{report}"));
     }
+}
+
+#[test]
+fn a_merge_lists_the_nodes_that_only_links_with_new_ids_lead_to() {
+    let report = fork_of_relays_and_a_stream(6).ok("topology sign --merge bob/topology.signed");
+    assert!(report.contains("node r0 may be cut off"), "{report}");
+    assert!(
+        !report.contains("node south-source may be") && !report.contains("node relay-1 may be"),
+        "{report}"
+    );
 }
 
 #[test]
