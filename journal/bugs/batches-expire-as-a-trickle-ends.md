@@ -15,7 +15,7 @@ Found by the expected failure `fade-to-a-trickle`, in 24 of seeds 1 to 192. Trac
 | before | 24 of 192 |
 | the first two | 2 of 96 |
 | the first three, without those 3 s | 2 of 192 |
-| all five | FINAL |
+| all five | 0 of 128, from seed 32 |
 
 The third was tried before, and [changed nothing then](38-deep-fades.md), as the first two hid it. The last two each rest on one seed.
 Without the 3 s it also acted under plain loss, and seed 2 of `slow-to-catch-up-after-spells-of-loss` then met [an older bug](repair-leaves-room-unused.md#open).

@@ -25,6 +25,7 @@ A trial does those three only on a path with a round trip of 100 ms or more.
 With the first form the tester's script lost nothing in 4 of 4 meshes, and offered 1.7 to 2 times the capacity. 
 
 **What is left.** With a queue of 20 ms, the simulated trunk of 150 ms went from 8 seeds of 24 to 1 of 32, and one with a spell of 30 s from 9 of 16 to 1 of 32. Those two were not traced.
+`scenarios/failing/short-queue-after-a-long-spell-of-loss.toml` is the expected failure, in 3 of 64 seeds. On real processes, the last build lost nothing in 4 meshes at 300 ms and 4 at 150 ms, though one lagged 28 s.
 
 **What failed.** The first form applied the first and third rule at any loss. A trial sometimes blames the window for 5% of random loss, and `undeclared_random_loss_does_not_slow_a_log` then failed.
 Calling copies futile at 60% of 32 packets took `long-bursts-on-a-long-trunk` from 4 seeds of 192 to 8. At 70% of 64 it was 5.
