@@ -6,7 +6,9 @@ Found by a tester (a model) of the clients, on real processes. 0.5.0 has it too.
 
 **Cause.** The gateway booked against the whole declared rate. The excess queued at the source until each ticket came just in time, and each commit too late.
 
-**Fix.** Once a command has been too late after its ticket, new ones are refused while the gateway's oldest batch has queued for over a quarter of `--valid-for`. The rule lapses 10 s after it last refused one. The RTU now gets 20, 5, 21, 19, 20 and 21.
+**Fix.** Once a command has been too late after its ticket, new ones are refused while the gateway's oldest batch has queued for over a quarter of `--valid-for`, while others got their numbers. The rule lapses 10 s after it last refused one. The RTU now gets 20, 5, 21, 19, 20 and 21.
+
+**What failed.** 88c43bbb took a stall for a queue too. A tester (a model) of these fixes had 8 to 10 commands refused in every stall after one late command.
 
 **Not chosen.** Without the first condition, a slow disk or a failover would refuse commands that succeed today. The price is the one dip.
 

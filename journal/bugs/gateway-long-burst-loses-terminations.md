@@ -8,4 +8,6 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 
 **Fix.** It keeps it longer by the command's `--valid-for`. A command that is never terminated holds its place for that much longer.
 
+**What failed.** A tester (a model) of these fixes found that the longer time made a patient gateway's command count as the latest. `a_termination_is_the_latest_commands…` covers that.
+
 **Test.** `a_termination_is_kept_while_its_request_waits_behind_a_burst`. Only the tester's script was seen to fail without the fix.

@@ -6,8 +6,10 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 
 **Cause.** The RTU's gateway made a new subscriber, and only the subscriber that returned a batch can answer it.
 
-**Fix.** It adds the stream to the subscriber that it has. It subscribes anew only if the subscription fails after a stream has gone, or a name comes back.
+**Fix.** It adds the stream to the subscriber that it has. Any other change makes it subscribe anew, as before.
 
-**Cost.** None seen. In those two cases open commands still end in doubt.
+**What failed.** Our first fix, 88c43bbb, kept the subscriber through removals too. A tester (a model) of these fixes broke it in three ways. A respelt stream was read twice, an old gateway took its name back from its replacement, and deleting the first stream ended the gateway.
 
-**Test.** `test_a_stream_that_is_added_costs_no_open_command_its_answer`, seen to fail without the fix.
+**Cost.** When a stream is renamed or replaced, open commands still end in doubt.
+
+**Test.** `test_a_stream_that_is_added_costs_no_open_command_its_answer`, seen to fail without the fix, and `test_a_gateway_reads_a_respelt_stream_once…`, seen to fail with the first.

@@ -6,8 +6,10 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 
 **Cause.** One flag said that "the RTU uses originators", for every common address and connection.
 
-**Fix.** It is kept for each common address, and forgotten with the connection.
+**Fix.** It is kept for each common address, and forgotten once a command goes unanswered on a connection that has had no originator from that station.
 
-**Cost.** After a reconnection, as after a start, a panel's equal answer with originator 0 can pass for a command's until the station has given an originator.
+**What failed.** 88c43bbb forgot it with each connection. A tester (a model) of these fixes then had a local panel's confirmation pass for a command that the RTU refused.
 
-**Test.** `an_originator_is_demanded_only_of_a_station_that_has_given_one_on_this_connection`. Only the tester's script was seen to fail without the fix.
+**Cost.** After such a swap, the commands of the first 10 s end in doubt, so the finder's script still fails. Until then, nothing tells the new RTU's answer from a panel's.
+
+**Test.** `an_originator_is_demanded_of_a_station_that_has_given_one…`. Only the tester's script was seen to fail without the fix.

@@ -14,8 +14,8 @@ use crate::{
 #[derive(Default)]
 pub struct Awaited {
     by_subject: HashMap<Vec<u8>, Equals>,
-    /// The common addresses that have answered with an originator on this connection. A station without them answers with 0.
-    with_originators: BTreeSet<u16>,
+    /// The common addresses that have answered with an originator, and whether on this connection. Others answer with 0.
+    with_originators: HashMap<u16, bool>,
 }
 
 /// A command that awaits no more.
@@ -64,8 +64,8 @@ impl Awaited {
 
     /// Takes an answer. One that fits no command, as a local panel's does, is dropped.
     pub fn hear(&mut self, answer: Asdu) -> Vec<Settled> {
-        self.with_originators.extend((answer.originator() != 0).then_some(answer.common_address()));
-        let knows_originators = self.with_originators.contains(&answer.common_address());
+        self.with_originators.extend((answer.originator() != 0).then_some((answer.common_address(), true)));
+        let knows_originators = self.with_originators.contains_key(&answer.common_address());
         let clue = Clue::of(&answer, knows_originators);
         self.settle_after(answer.subject(), knows_originators, |equals| {
             if equals.commands.iter().any(|(_, command)| clue.fits(command)) {
@@ -76,7 +76,7 @@ impl Awaited {
 
     /// This command will get no answer, so any that are held are other commands'.
     pub fn withdraw(&mut self, ticket: Ticket, command: &Asdu) -> Vec<Settled> {
-        let knows_originators = self.with_originators.contains(&command.common_address());
+        let knows_originators = self.with_originators.contains_key(&command.common_address());
         self.settle_after(command.subject(), knows_originators, |equals| {
             equals.commands.retain(|(other, _)| *other != ticket)
         })
@@ -84,7 +84,14 @@ impl Awaited {
 
     /// The next connection may be to another RTU.
     pub fn disconnect(&mut self) {
-        self.with_originators.clear();
+        self.with_originators.values_mut().for_each(|is_current| *is_current = false);
+    }
+
+    /// This command has had no answer in time. If its station has given no originator since it connected, it is taken for an RTU
+    /// that has none. To assume that sooner would let a local panel's answer pass for a command's.
+    pub fn miss(&mut self, command: &Asdu) {
+        self.with_originators
+            .retain(|&station, is_current| *is_current || station != command.common_address());
     }
 
     fn settle_after(

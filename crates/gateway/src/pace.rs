@@ -24,6 +24,7 @@ pub struct Pace {
     /// When each batch that has no number yet was sent, and the least that one has ever taken to get its own.
     unnumbered: BTreeSet<Duration>,
     least_to_number: Option<Duration>,
+    last_numbered: Duration,
 }
 
 impl Pace {
@@ -36,7 +37,7 @@ impl Pace {
         valid_for: Duration,
         now: Duration,
     ) -> Option<Duration> {
-        if now < self.crowded_until && self.queued_for(now) > valid_for / 4 {
+        if now < self.crowded_until && self.queued_for() > valid_for / 4 {
             self.note_crowding(now);
             return None;
         }
@@ -72,12 +73,14 @@ impl Pace {
     /// The batch that was `sent` then waits no more. It was `numbered` at that time, or failed.
     pub fn settle(&mut self, sent: Duration, numbered: Option<Duration>) {
         self.unnumbered.remove(&sent);
+        self.last_numbered = numbered.unwrap_or(self.last_numbered);
         let took = numbered.map(|now| now.saturating_sub(sent));
         self.least_to_number = self.least_to_number.into_iter().chain(took).min();
     }
 
-    fn queued_for(&self, now: Duration) -> Duration {
-        let waited = self.unnumbered.first().map(|&sent| now.saturating_sub(sent));
+    /// How long the oldest batch has waited while those before it got their numbers. A stall does not count until it ends.
+    fn queued_for(&self) -> Duration {
+        let waited = self.unnumbered.first().map(|&sent| self.last_numbered.saturating_sub(sent));
         waited.unwrap_or_default().saturating_sub(self.least_to_number.unwrap_or_default())
     }
 
@@ -105,14 +108,15 @@ mod tests {
         // A long line's own delay is no queue.
         pace.send(at(0));
         pace.settle(at(0), Some(at(1)));
-        pace.send(at(10));
-        assert!(admits(&mut pace, 12));
-        pace.note_crowding(at(12));
-        assert!(!admits(&mut pace, 12));
-        pace.settle(at(10), None);
-        pace.send(at(13));
-        assert!(admits(&mut pace, 14) && !admits(&mut pace, 15) && !admits(&mut pace, 24));
-        assert!(admits(&mut pace, 34));
+        (10..=12).for_each(|now| pace.send(at(now)));
+        pace.settle(at(10), Some(at(13)));
+        assert!(admits(&mut pace, 13));
+        pace.note_crowding(at(13));
+        assert!(!admits(&mut pace, 13));
+        pace.settle(at(11), None);
+        assert!(admits(&mut pace, 13));
+        // Nor is a stall, in which nothing gets a number.
+        assert!(admits(&mut pace, 16));
     }
 
     #[test]

@@ -1,9 +1,6 @@
 //! The gateway that faces an RTU.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rankcast_client::{Batch, Endpoint, Error, Event, Kind, Start, Subscriber};
@@ -38,8 +35,8 @@ struct Gateway {
     /// A sender is known by its stream and its publisher.
     precedence: Precedence<(String, String)>,
     subscriber: Subscriber,
-    /// The subscriber's streams, and whether the receiver still takes each.
-    subscribed: BTreeMap<String, bool>,
+    /// The subscriber's streams.
+    subscribed: Vec<String>,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
 }
@@ -47,7 +44,8 @@ struct Gateway {
 /// Gives the commands that come to `receiver`, on each of its `streams`, to the RTU at `address`.
 /// It ends only if the receiver refuses it.
 pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, address: &str) -> Result<()> {
-    let (mut subscriber, subscribed) = subscribe(&receiver, &streams.borrow());
+    let subscribed = streams.borrow().clone();
+    let mut subscriber = subscribe(&receiver, &subscribed);
     subscriber.begin().await;
     let mut gateway = Gateway {
         receiver,
@@ -82,9 +80,8 @@ pub async fn is_replaced(streams: &mut watch::Receiver<Vec<String>>) -> bool {
     matches!(timeout(TO_HEAR_OF_STREAMS, streams.changed()).await, Ok(Ok(())))
 }
 
-fn subscribe(receiver: &Endpoint, streams: &[String]) -> (Subscriber, BTreeMap<String, bool>) {
-    let subscriber = Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now));
-    (subscriber.timely(true).named(CONSUMER), streams.iter().map(|stream| (stream.clone(), true)).collect())
+fn subscribe(receiver: &Endpoint, streams: &[String]) -> Subscriber {
+    Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now)).timely(true).named(CONSUMER)
 }
 
 async fn until(due: Option<Instant>) {
@@ -135,31 +132,28 @@ impl Gateway {
         }
     }
 
-    /// Only the subscriber that returned a batch can answer it, so it is kept where that is possible.
+    /// Only the subscriber that returned a batch can answer it, so it is kept if streams have only been added.
     async fn take_up_streams(&mut self) {
         let streams = self.streams.borrow().clone();
-        // A name that has come back may be another stream's.
-        if streams.iter().any(|stream| self.subscribed.get(stream) == Some(&false)) {
+        if streams.len() <= self.subscribed.len() || !self.subscribed.iter().all(|it| streams.contains(it)) {
             return self.subscribe_anew().await;
         }
         info!("reading {} from now on", streams.join(", "));
-        self.subscribed.values_mut().for_each(|is_taken| *is_taken = false);
-        let added =
-            streams.into_iter().filter(|stream| self.subscribed.insert(stream.clone(), true).is_none());
-        self.subscriber.add(added.map(Start::Now));
+        self.subscriber
+            .add(streams.iter().filter(|it| !self.subscribed.contains(it)).cloned().map(Start::Now));
+        self.subscribed = streams;
     }
 
     async fn subscribe_anew(&mut self) {
         // If this fails, batches come again, and their tickets are spent.
         _ = self.subscriber.flush().await;
-        let streams = self.streams.borrow();
-        info!("reading {} from now on", streams.join(", "));
-        (self.subscriber, self.subscribed) = subscribe(&self.receiver, &streams);
+        self.subscribed = self.streams.borrow().clone();
+        info!("reading {} from now on", self.subscribed.join(", "));
+        self.subscriber = subscribe(&self.receiver, &self.subscribed);
     }
 
     async fn take(&mut self, event: Result<Event, Error>, rtu: Option<&mut Session>) -> Result<()> {
-        let has_lost_a_stream = self.subscribed.values().any(|is_taken| !is_taken);
-        if event.is_err() && (has_lost_a_stream || is_replaced(&mut self.streams).await) {
+        if event.is_err() && is_replaced(&mut self.streams).await {
             self.subscribe_anew().await;
             return Ok(());
         }

@@ -136,11 +136,10 @@ impl<A> Tickets<A> {
                 && [0, it.command.originator()].contains(&end.originator())
                 && it.command.subject() == end.subject()
         };
-        let likeliest = self
-            .open
-            .iter()
-            .filter(fits)
-            .max_by_key(|it| (matches!(it.state, State::Confirmed(_)), it.until));
+        let likeliest = self.open.iter().filter(fits).max_by_key(|it| match it.state {
+            State::Confirmed(_) => (true, it.until - it.prepare.valid_for),
+            _ => (false, it.until),
+        });
         let ticket = likeliest.map(|it| it.ticket);
         if let Some(open) = self.remove(|it| Some(it.ticket) == ticket) {
             self.keep_unless_done(Open { termination: Some(end), ..open });
@@ -168,6 +167,7 @@ impl<A> Tickets<A> {
             match open.state {
                 State::Sent(asker) => {
                     self.answers.push((asker, doubt()));
+                    self.confirmations.miss(&open.command);
                     self.open.push(Open {
                         state: State::Overdue,
                         until: open.until + NEVER - TO_CONFIRM,
@@ -408,19 +408,41 @@ mod tests {
     }
 
     #[test]
-    fn an_originator_is_demanded_only_of_a_station_that_has_given_one_on_this_connection() {
-        for (station, reconnects, told) in [(17, false, None), (18, false, Some(YES)), (17, true, Some(YES))]
+    fn an_originator_is_demanded_of_a_station_that_has_given_one_until_a_new_connection_misses_an_answer() {
+        for (station, reconnects, told) in
+            [(17, false, [None, None]), (18, false, [Some(YES); 2]), (17, true, [None, Some(YES)])]
         {
             let mut bay = Bay::new();
             bay.0.hear(Asdu::new(&[46, 1, YES, 3, station, 0, 1, 0, 0, CLOSE]).unwrap(), bay.1);
             if reconnects {
                 bay.0.disconnect(bay.1);
             }
-            bay.give(1, double(OPEN, cause::ACTIVATION, 3));
-            bay.hear(OPEN, YES);
-            bay.wait(TO_CONFIRM);
-            assert_eq!(bay.told(), [(1, told)]);
+            for (number, state) in [(1, OPEN), (2, CLOSE)] {
+                bay.give(number, double(state, cause::ACTIVATION, 3));
+                bay.hear(state, YES);
+                bay.wait(TO_CONFIRM);
+            }
+            assert_eq!(bay.told(), [(1, told[0]), (2, told[1])]);
         }
+    }
+
+    #[test]
+    fn a_termination_is_the_latest_commands_however_long_an_earlier_one_was_valid() {
+        let mut bay = Bay::new();
+        bay.0.prepare(
+            0,
+            TICKET,
+            double(OPEN, cause::ACTIVATION, 0),
+            Dates { valid_for: NEVER, ..dates(bay.1) },
+        );
+        bay.0.commit(1, TICKET, None, bay.1);
+        bay.hear(OPEN, YES);
+        bay.wait(TO_CONFIRM);
+        bay.order(2, OPEN);
+        bay.hear(OPEN, YES);
+        bay.0.finish(2, Ticket([2; 16]));
+        bay.hear(OPEN, cause::TERMINATION);
+        assert_eq!(bay.told()[2..], [(2, Some(cause::TERMINATION))]);
     }
 
     #[test]

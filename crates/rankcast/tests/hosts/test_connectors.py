@@ -463,6 +463,17 @@ def test_a_stream_that_is_added_costs_no_open_command_its_answer(grid):
     assert master.input.read(master.input.read(2)[1])[6] == TERMINATED
 
 
+def test_a_gateway_reads_a_respelt_stream_once_and_still_gives_way_to_a_second(grid):
+    plant, master = working_plant(grid)
+    grid.edit('name = "north"', 'name = "North"')
+    grid.ok("topology", "apply", "--yes", "--all")
+    eventually("the new name", lambda: "North" in plant.log("rtu"))
+    eventually("a confirmation", lambda: master.set(1) == CONFIRMED)
+    assert [master.set(value) for value in range(2, 7)] == [CONFIRMED] * 5
+    second = grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()])
+    assert plant.gateways["rtu"].wait(30) == 1 and second.poll() is None
+
+
 def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
     plant = Plant(grid)
     grid.edit("rate = 2000", "rate = 20")
