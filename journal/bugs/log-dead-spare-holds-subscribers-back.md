@@ -8,6 +8,8 @@
 
 **Test.** `no_subscriber_waits_for_a_dead_spare_once_disks_that_were_full_have_room_again` failed without the fix.
 
+**What the fix broke,** as another tester (a model) found. Those keepers no longer showed as `copying`, so `apply` deleted the one holder while it was away. They show it again. `keepers_that_have_room_again_show_as_copying_…` failed without that.
+
 **What is left.** If every keeper restarts onto a larger disk, none remembers. Subscribers then wait until the spare runs or is deleted, or `keep_s` has passed. `no_subscriber_waits_for_a_dead_spare_after_all_keepers_have_restarted_on_larger_disks` is the expected failure.
 
 **Cost.** None.

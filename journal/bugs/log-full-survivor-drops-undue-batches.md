@@ -6,7 +6,7 @@
 
 **Cause.** An order sends what lies before damage to the archive. A full disk takes the whole archive for due, and drops an eighth at each failed write. Only a salvage that had yet to be stored was spared.
 
-**Fix.** Until those batches are due, a full disk drops only what is.
+**Fix.** Until those batches are due, a full disk drops only what is. Nor does it note them as freed, which a tester (a model) found to expire them at a restart if `keep_s` is 0. That part was checked by the tester's script alone.
 
 **Test.** `a_full_survivor_makes_no_way_with_batches_that_damage_has_sent_to_its_archive_early` failed without the fix. Slow links did not show it, as peers had copied the batches by then.
 

@@ -62,7 +62,10 @@ impl Replica {
             return Some(Vec::new());
         }
         let mut lacks = self.lacks();
-        self.stock.away().into_iter().for_each(|run| lacks.remove(run));
+        // What it has let go and has room for again, it still wants from the keeper that is away.
+        let away =
+            self.stock.away().into_iter().map(|run| run.start.max(self.retention.highest_floor)..run.end);
+        away.filter(|run| !run.is_empty()).for_each(|run| lacks.remove(run));
         let lacks = Some(lacks)
             .filter(|it| !it.is_empty() && self.stock.own.is_some() && self.is_wanted(group, now))?;
         let holds_all = |peer: &NodeId| &self.stock.held_by(*peer, 0) & &lacks == lacks;

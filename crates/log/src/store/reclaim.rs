@@ -66,12 +66,16 @@ impl Store {
         if self.is_salvage_unrecorded() {
             return;
         }
-        let due = if self.due < self.archived_early { self.due } else { Seq::MAX };
-        let floor =
-            self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(due).min(self.index.base().next);
+        let floor = self.floor_within(self.bytes() - self.bytes() / SHED_SHARE).min(self.droppable());
         self.reindex.take_if(|_| floor > 0);
         self.drop_below(floor, out);
         self.shed = self.shed.max(Some(floor));
+    }
+
+    /// The number below which all has left the index, and is due.
+    fn droppable(&self) -> Seq {
+        let archived = self.index.base().next;
+        if self.due < self.archived_early { self.due.min(archived) } else { archived }
     }
 
     /// Whether the disk is full, though the whole archive has made way.
@@ -191,7 +195,7 @@ impl Store {
         let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
         let expired = Vec::from_iter(expired.map(|(&segment, &len)| (segment, len)));
         if !expired.is_empty() {
-            self.tally.free_below(self.index.base().next, out);
+            self.tally.free_below(self.droppable(), out);
         }
         for (segment, len) in expired.into_iter().chain([self.synced_end]).filter(|&(_, len)| len > 0) {
             out.disk(token::REMOVE, Op::Truncate { file: self.label.file(segment), len });

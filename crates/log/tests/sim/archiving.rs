@@ -707,6 +707,15 @@ fn no_subscriber_waits_for_a_dead_spare_once_disks_that_were_full_have_room_agai
 }
 
 #[test]
+fn keepers_that_have_room_again_show_as_copying_while_the_one_holder_is_away() {
+    let world = &mut without_the_one_holder();
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+    world.run(ms(10_000));
+    let copying = world.writer(SOURCE).unwrap().status(world.now).copying;
+    assert_eq!(copying.get(&world.hosts[KEEPER].node), Some(&Vec::new()));
+}
+
+#[test]
 #[should_panic(expected = "known bug: subscribers wait")]
 fn no_subscriber_waits_for_a_dead_spare_after_all_keepers_have_restarted_on_larger_disks() {
     assert!(!waits_for_a_dead_spare(&KEEPERS), "known bug: subscribers wait");

@@ -499,3 +499,42 @@ fn from_0_5_a_source_tells_an_order_which_keepers_may_be_running() {
     let keepers = status(&grid, "source-1").linked_keepers;
     assert!(keepers.is_some(), "known bug: an order cannot tell which keepers run");
 }
+
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: it waits at the damaged batch")]
+fn from_0_5_a_subscriber_passes_a_damaged_batch_beside_an_old_keeper() {
+    let (mut grid, today) = released_mesh();
+    grid.kill(NODES);
+    grid.start("keeper-2");
+    let released = mem::replace(&mut grid.binary, today.clone());
+    grid.start("source-1 keeper-1 keeper-3 relay-1 relay-2 monitor");
+    ["first", "damaged", "sound", "last"].into_iter().for_each(|word| grid.publish(word));
+    eventually("the first keeper", || {
+        status(&grid, "keeper-1").nodes[0].streams.values().any(|it| it.newest == 4)
+    });
+    grid.kill("source-1 keeper-1 keeper-2 keeper-3 relay-1 relay-2");
+    ["keeper-2/data", "keeper-3/data"].iter().for_each(|data| fs::remove_dir_all(grid.path(data)).unwrap());
+    for file in fs::read_dir(grid.path("keeper-1/data")).unwrap().map(|it| it.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(7).position(|text| text == b"damaged") {
+            bytes[at] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    grid.binary = released;
+    grid.start("keeper-2");
+    grid.binary = today;
+    grid.start("source-1 keeper-1 keeper-3 relay-1 relay-2 receiver-1");
+    eventually("the order", || grid.run("log restart north --yes --wait 20s", b"").status.success());
+    grid.publish("new");
+    let mut subscribe = grid.command("subscribe receiver-1 --from oldest --stale --format lines");
+    let _subscriber = Running(subscribe.stdout(File::create(grid.path("got")).unwrap()).spawn().unwrap());
+    let got = || grid.read("got");
+    eventually("the first batch", || got().contains("first"));
+    let passes = (0..50).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        got().contains("new")
+    });
+    assert!(passes, "known bug: it waits at the damaged batch");
+}
