@@ -406,3 +406,12 @@ Twelve tests of `cli` and `hosts` expect no takeover, or use format 4. They now 
 
 `starved-mesh-sends-no-second-copies` and `slow-start-under-seconds-of-jitter` each held on 18 seeds. `reroute-while-flights-linger` passes 50 ms on 6 seeds of 64, by up to 12 ms, and on 4 with 0.5.0. Its three seeds hid that, so a copy is now an expected failure.
 `a_stored_high_water_mark…` also starts an emptied relay, since a writer at format 6 waits for one before it judges its keepers.
+
+Testers who wrote none of them read the tests that were changed from 974a9643 to da8d45fd, but for those of the log and clients before e31defc5, which earlier ones had read. All are as strict as before, except these:
+
+| test | verdict | now |
+| --- | --- | --- |
+| `…lies_that_reach_a_relay_half_a_minute_late` | Its replacement was weaker. | Restored. |
+| The test of probes | It allowed 2 s when it was new, and now 3 s. | It stands: each end probes once a second. |
+| `a_script_must_say_what_becomes…` | An expected failure again, as [its fix was undone](revoking-in-a-script.md). | The bug is a known issue. |
+| `a_stored_high_water_mark…` | Narrower: no release was checked without a relay. | Only a mesh at format 6 starts one. |

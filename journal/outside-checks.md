@@ -52,6 +52,9 @@ The last ones had three to five cores each, on a machine with a load of 15 to 14
 | clients and connectors | e31defc5 | 55 | 15 | 7 | 13 held, with 386 faults, as did 848 kills of subscribers and 960 files. One with plain gRPC failed its verdict after the harness had rewound the keepers' disks. |
 | the operator's tools | e31defc5 | 50 | 8 | 1, and 3 in new guards or formats | 41 of operators' steps, with upgrades from 0.4.0 and 0.5.0: 38 held, and three lost batches after most keepers' disks were wiped. Ten more were void. Of 122 forks, five gave an `ambiguous` gap at format 5. |
 | fixes to repair and naming | e31defc5 | 54 | 1 | 1 | About 105 of the lab and 14 of its own held, 11 of those mixed with older releases. No honest relay was named. |
+| fixes to the log | da8d45fd | 14 | 9 | 4 | Of 109 with damaged disks and orders, 84 held, 14 showed finds, 9 gave an expected `diverged` notice and 2 were refused. One with power cuts held. |
+| fixes to clients and gateways | da8d45fd | 25 | 9 | 7 | Twelve held, with 265 faults. One with a gateway of 0.5.0 reversed commands. Three failed by their harness. |
+| fixes to the operator's tools | da8d45fd | 16 | 10 | 7 | 13 forks, 8 changes of format and 88 changes of groups in an upgrade held. One of 10 with a large group stalled. |
 
 That check of a record covered exact bytes, order, recovery, ages, sealing, receipts and replies. It left out the full load, the codec, failover's timing, snapshots, access, links, the C client, connectors, tools and bounds.
 Nobody has tried the embedded receiver, the real systemd units, relays that forge receipts, or a run of hours.

@@ -33,6 +33,16 @@ def working_plant(grid):
     return plant, master
 
 
+def plant_on_a_slow_stream(grid):
+    plant = Plant(grid)
+    grid.edit("rate = 2000", "rate = 20")
+    grid.ok("topology", "apply", "--yes", "--all")
+    plant.restart("master")
+    master = BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    return plant, master
+
+
 def patient_gateway(grid, port, source="source-1"):
     flags = [source, *SIDES["master"].replace("2404", str(port)).split()[1:], "--valid-for", "20s"]
     gateway = grid.process([RANKCAST, "gateway", "iec104", *flags], stderr=subprocess.PIPE)
@@ -475,12 +485,7 @@ def test_a_gateway_reads_a_respelt_stream_once_and_still_gives_way_to_a_second(g
 
 
 def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
-    plant = Plant(grid)
-    grid.edit("rate = 2000", "rate = 20")
-    grid.ok("topology", "apply", "--yes", "--all")
-    plant.restart("master")
-    master = BareMaster()
-    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    plant, master = plant_on_a_slow_stream(grid)
     (grid / "firmware").write_bytes(bytes(38_000_000))
     sender = grid.process([RANKCAST, "file", "send", "source-1", "firmware"])
     # They read no answers, so each connection lasts only for t1.
@@ -491,6 +496,19 @@ def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
     assert sender.poll() is None
     # The gateway's turn has room for four a second, which is 40 in these last 10 s.
     assert sum(value > 105 for value in plant.operated) >= 10
+
+
+def test_a_crowded_stream_carries_commands_soon_after_a_burst(grid):
+    plant, master = plant_on_a_slow_stream(grid)
+    (grid / "firmware").write_bytes(bytes(38_000_000))
+    for _ in range(8):
+        grid.process([RANKCAST, "file", "send", "source-1", "firmware"])
+    time.sleep(2)
+    for value in range(1, 185):
+        master.send(value)
+        time.sleep(1 / 12 if value > 40 else 0)
+    with known_bug("abandoned batches stay queued at the source"):
+        assert max(plant.operated) > 40
 
 
 def test_two_masters_commands_for_one_station_keep_their_order_through_a_pause(grid):
