@@ -89,3 +89,34 @@ fn a_consumer_from_now_resumes_in_one_stream_though_its_place_in_another_cannot_
     eventually("the refusal", || is_refused("south"));
     assert!(!is_refused("north"), "known bug: one new stream holds up the other");
 }
+
+#[test]
+#[should_panic(expected = "known bug: the next run resumes among the old batches")]
+fn no_batch_from_before_a_run_from_now_comes_after_its_kill() {
+    const SOUTH: &str = "source-2 standby-2 keeper-4 keeper-5 keeper-6";
+    let mut grid = crate::outages::two_streams();
+    // A stream is made and used where the receiver cannot hear of it.
+    grid.kill("relay-1 relay-2");
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok("topology apply --yes --wait 0s --via source-2");
+    eventually("the new stream", || grid.ok("status source-2").contains("east"));
+    grid.pipe("publish source-2 --timeout 50s", b"old");
+    grid.kill(SOUTH);
+    grid.start("relay-1 relay-2");
+    grid.write("act", "touch busy; while [ -e busy ]; do sleep 0.01; done");
+    let from_now = "subscribe receiver-1 --from now --position at";
+    let first = spawn(&grid, &format!("{from_now} --exec sh<act"));
+    let has_begun = |grid: &crate::grid::Grid, stream| {
+        fs::read_to_string(grid.path("at")).is_ok_and(|positions| positions.contains(stream))
+    };
+    eventually("its beginning", || has_begun(&grid, "/north/"));
+    grid.pipe("publish source-1 --timeout 50s", b"command");
+    eventually("the command", || grid.path("busy").exists());
+    grid.start(SOUTH);
+    eventually("the new stream's beginning", || has_begun(&grid, "/east/"));
+    drop(first);
+    fs::remove_file(grid.path("busy")).unwrap();
+    grid.pipe("publish source-2 --timeout 50s", b"new");
+    let next = grid.ok(&format!("{from_now} --stream east --count 1"));
+    assert_eq!(next, "new", "known bug: the next run resumes among the old batches");
+}
