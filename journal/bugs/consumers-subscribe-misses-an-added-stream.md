@@ -10,7 +10,11 @@
 
 **Test.** `cli/outages.rs`: `a_running_subscribe_reads_a_new_stream…`. I saw it fail without the fix.
 
-**My wrong guess** was that a stream which is new to the receiver is younger than the run. A tester (a model) started a run from `now` at a receiver that had been off, and it ran commands from before. Such a run now passes over a new stream's batches that are older than itself, and takes those of unknown age for stale. If it is killed while it does that, the next run resumes among them, and only `--max-age` leaves them out. `cli/consumer_limits.rs` has that as an expected failure. A fix needs the start to be saved only once it is known, which a consumer cannot ask for.
+**My wrong guess** was that a stream which is new to the receiver is younger than the run. A tester (a model) started a run from `now` at a receiver that had been off, and it ran commands from before. A stream is now read whole only if the run has heard a source 3 s before it finds the stream. Otherwise it starts at `--from`.
+
+**A failed attempt,** in 0e448de1, passed over batches whose age exceeded the run's. Ages are upper bounds, so another tester (a model) had 3 of 3 fresh commands skipped in silence. A restart in the middle also ran 107 of 150 old ones. It is undone.
+
+**What stays.** A stream that was made beyond a cut, or whose topology takes over 2 s to reach a returning receiver, still passes for younger than the run. `cli/consumer_limits.rs` has that as an expected failure.
 
 The same tester found that a subscriber ended with its first stream, though it had been given another, and that an added stream began at whichever receiver the first was at. `a_run_from_now_gets_no_older_batch…`, `an_added_stream_goes_on_when…` and `an_added_stream_starts_at…` failed before those mends.
 

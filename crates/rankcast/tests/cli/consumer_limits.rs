@@ -91,8 +91,8 @@ fn a_consumer_from_now_resumes_in_one_stream_though_its_place_in_another_cannot_
 }
 
 #[test]
-#[should_panic(expected = "known bug: the next run resumes among the old batches")]
-fn no_batch_from_before_a_run_from_now_comes_after_its_kill() {
+#[should_panic(expected = "known bug: the stream passes for younger than the run")]
+fn a_run_from_now_gets_no_older_batch_of_a_stream_that_was_made_beyond_a_cut() {
     const SOUTH: &str = "source-2 standby-2 keeper-4 keeper-5 keeper-6";
     let mut grid = crate::outages::two_streams();
     // A stream is made and used where the receiver cannot hear of it.
@@ -103,20 +103,13 @@ fn no_batch_from_before_a_run_from_now_comes_after_its_kill() {
     grid.pipe("publish source-2 --timeout 50s", b"old");
     grid.kill(SOUTH);
     grid.start("relay-1 relay-2");
-    grid.write("act", "touch busy; while [ -e busy ]; do sleep 0.01; done");
-    let from_now = "subscribe receiver-1 --from now --position at";
-    let first = spawn(&grid, &format!("{from_now} --exec sh<act"));
-    let has_begun = |grid: &crate::grid::Grid, stream| {
-        fs::read_to_string(grid.path("at")).is_ok_and(|positions| positions.contains(stream))
-    };
-    eventually("its beginning", || has_begun(&grid, "/north/"));
-    grid.pipe("publish source-1 --timeout 50s", b"command");
-    eventually("the command", || grid.path("busy").exists());
+    grid.write("ran", "");
+    let _run = spawn(&grid, "subscribe receiver-1 --from now --exec cat>>ran");
+    eventually("its state", || grid.read("notices").contains("north: live"));
+    std::thread::sleep(std::time::Duration::from_secs(4));
     grid.start(SOUTH);
-    eventually("the new stream's beginning", || has_begun(&grid, "/east/"));
-    drop(first);
-    fs::remove_file(grid.path("busy")).unwrap();
+    eventually("the stream's beginning", || grid.read("notices").contains("east: begins at"));
     grid.pipe("publish source-2 --timeout 50s", b"new");
-    let next = grid.ok(&format!("{from_now} --stream east --count 1"));
-    assert_eq!(next, "new", "known bug: the next run resumes among the old batches");
+    eventually("the new batch", || grid.read("ran").contains("new"));
+    assert_eq!(grid.read("ran"), "new", "known bug: the stream passes for younger than the run");
 }

@@ -196,7 +196,8 @@ fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from
     eventually("the second stream", || grid.read("notices").contains("south: begins at"));
     publish("taken ");
     eventually("its batch", || grid.read("ran") == "taken ");
-    // It hears of the third only after that has a batch.
+    // It hears of the third only after that has a batch, and well after it has heard a source.
+    std::thread::sleep(Duration::from_secs(4));
     consumer.signal(Signal::STOP);
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
     grid.ok(APPLY);
@@ -227,6 +228,11 @@ fn a_run_from_now_gets_no_older_batch_of_a_stream_that_its_receiver_hears_of_lat
         (name, run)
     });
     grid.start("relay-1 relay-2");
+    for (name, _) in &runs {
+        eventually("the stream's beginning", || {
+            grid.read(&format!("{name}.notices")).contains("east: begins at")
+        });
+    }
     publish(&grid, "new");
     for (name, _run) in runs {
         eventually("the new batch", || grid.read(name).contains("new"));

@@ -1,11 +1,8 @@
 //! The streams that a receiver comes to take while `subscribe` runs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
-use rankcast_client::{Endpoint, Event, Kind, clock, proto::Description};
+use rankcast_client::{Endpoint, proto::Description};
 use tokio::sync::watch;
 
 use super::position_file::key;
@@ -23,39 +20,6 @@ pub struct Addition {
     pub stream: String,
     /// Whether the receiver has only now heard of the stream.
     pub is_new: bool,
-}
-
-/// Under `--from now`, a new stream is read from its oldest batch, as `now` would skip what came before it was found. But
-/// a receiver that was away hears of it late, so what is older than this run is passed over.
-pub struct Backlogs {
-    /// On [`clock::boot_time`].
-    began: Duration,
-    /// The streams that have yet to reach a batch of this run, and whether each is known to have had no position.
-    streams: BTreeMap<String, bool>,
-}
-
-impl Backlogs {
-    pub fn new() -> Self {
-        Self { began: clock::boot_time(), streams: BTreeMap::new() }
-    }
-
-    /// A consumer may yet find that it has a position.
-    pub fn insert(&mut self, stream: String, is_consumer: bool) {
-        self.streams.insert(stream, !is_consumer);
-    }
-
-    /// Whether an event is a batch from before this run. One of unknown age is marked as stale instead.
-    pub fn has(&mut self, Event { stream, kind }: &mut Event, as_of: Duration) -> bool {
-        let Some(is_unread) = self.streams.get_mut(stream) else { return false };
-        match kind {
-            Kind::NewConsumer => *is_unread = true,
-            Kind::Batch(batch) if *is_unread && batch.age.is_none() => batch.stale = true,
-            Kind::Batch(batch) if *is_unread && batch.age > as_of.checked_sub(self.began) => return true,
-            Kind::Batch(_) => _ = self.streams.remove(stream),
-            _ => {}
-        }
-        false
-    }
 }
 
 impl Additions {

@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rankcast_client::{Event, Kind, Position, Start, Subscriber};
+use rankcast_client::{Event, Kind, Position, State, Subscriber};
 use tokio::{task::JoinSet, time};
 
 use super::{
     Args, Origin,
-    additions::{Addition, Additions, Backlogs},
+    additions::{Addition, Additions},
     format::Format,
     position_file::PositionFile,
     repeats::Repeats,
@@ -31,6 +31,8 @@ pub const TO_READ: Duration = Duration::from_secs(2);
 const TO_LEAVE: Duration = Duration::from_secs(1);
 /// When to say why the command has not ended.
 const TO_HINT: Duration = Duration::from_secs(5);
+/// A receiver that was away has the latest topology, and this run has seen that, so long after it hears a source.
+const TO_CATCH_UP: Duration = Duration::from_secs(3);
 
 pub struct Pump<'a> {
     args: &'a Args,
@@ -38,7 +40,8 @@ pub struct Pump<'a> {
     sink: Arc<dyn Sink>,
     file: Option<PositionFile>,
     repeats: Option<Repeats>,
-    backlogs: Backlogs,
+    /// When a source was first heard.
+    heard: Option<Instant>,
     shared: Arc<Shared>,
     /// The records that wait for the sink, and their size.
     group: (Vec<Record>, usize),
@@ -68,7 +71,7 @@ impl<'a> Pump<'a> {
             sink,
             file,
             repeats,
-            backlogs: Backlogs::new(),
+            heard: None,
             shared,
             group,
             records,
@@ -172,11 +175,8 @@ impl<'a> Pump<'a> {
                 _ = saves.tick(), if self.saving.is_empty() && self.group.0.is_empty() => self.must_save = true,
                 Some(added) = async { additions.as_mut()?.next().await } => added.into_iter().for_each(|it| self.add(it)),
                 event = next, if left > 0 => {
-                    end = event.map_err(Into::into).and_then(|mut event| {
-                        let is_backlog = self.backlogs.has(&mut event, self.subscriber.as_of());
-                        left -= u64::from(!is_backlog && matches!(event.kind, Kind::Batch(_)));
-                        self.accept(event, is_backlog)
-                    });
+                    left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
+                    end = event.map_err(Into::into).and_then(|event| self.accept(event));
                     left = if end.is_ok() { left } else { 0 };
                 }
                 () = async {}, if is_idle && !self.group.0.is_empty() => {
@@ -189,26 +189,26 @@ impl<'a> Pump<'a> {
     }
 
     fn add(&mut self, Addition { stream, is_new }: Addition) {
-        let from = if is_new { Some(&Origin::Oldest) } else { self.args.origin() };
+        // Until then, a stream that is new to the receiver may be older than this run.
+        let is_current = self.heard.is_some_and(|heard| heard.elapsed() >= TO_CATCH_UP);
+        let from = if is_new && is_current { Some(&Origin::Oldest) } else { self.args.origin() };
         match super::start(stream, self.file.as_ref(), from) {
-            Ok(start) => {
-                if let (Start::Oldest(stream), Some(Origin::Now)) = (&start, self.args.origin()) {
-                    self.backlogs.insert(stream.clone(), self.args.consumer.is_some());
-                }
-                self.subscriber.add([start]);
-            }
+            Ok(start) => self.subscriber.add([start]),
             Err(cause) => tracing::warn!("the receiver takes a stream that is not read, as {cause}"),
         }
     }
 
-    fn accept(&mut self, mut event: Event, is_backlog: bool) -> Result<()> {
+    fn accept(&mut self, mut event: Event) -> Result<()> {
         if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
             batch.stale = !batch.is_fresh(max_age);
+        }
+        if matches!(event.kind, Kind::State(State::Live | State::Behind)) {
+            self.heard.get_or_insert_with(Instant::now);
         }
         let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
         let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_));
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
-        let is_wanted = !is_backlog && matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
+        let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
         let (as_of, mut fresh_until) = (self.subscriber.as_of(), None);
         if let Kind::Batch(batch) = &event.kind {
             batch.set_taken(is_wanted);
@@ -223,12 +223,12 @@ impl<'a> Pump<'a> {
             file.set(position.clone());
             self.must_save = true;
         }
-        if is_wanted || !is_backlog && self.args.format == Format::Json {
+        if is_wanted || self.args.format == Format::Json {
             let replier = self.subscriber.consumer().filter(|_| self.args.reply).cloned();
             let record = Record { event, as_of, fresh_until, replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
-        } else if !is_backlog && !matches!(event.kind, Kind::Passed(_)) {
+        } else if !matches!(event.kind, Kind::Passed(_)) {
             sink::tell(&event)?;
         }
         self.ahead.extend(after.map(|position| (self.records, position)));
