@@ -6,10 +6,12 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 
 **Cause.** The RTU's gateway made a new subscriber, and only the subscriber that returned a batch can answer it.
 
-**Fix.** It adds the stream to the subscriber that it has. Any other change makes it subscribe anew, as before.
+**Fix.** It adds the stream to the subscriber that it has. It subscribes anew only if a name comes back or is respelt.
 
 **What failed.** Our first fix, 88c43bbb, kept the subscriber through removals too. A tester (a model) of these fixes broke it in three ways. A respelt stream was read twice, an old gateway took its name back from its replacement, and deleting the first stream ended the gateway.
 
-**Cost.** When a stream is renamed or replaced, open commands still end in doubt.
+Our second, 60d3e2a5, subscribed anew after any removal, and the next tester lost answers to a renaming.
 
-**Test.** `test_a_stream_that_is_added_costs_no_open_command_its_answer`, seen to fail without the fix, and `test_a_gateway_reads_a_respelt_stream_once…`, seen to fail with the first.
+**Cost.** When a name comes back or is respelt, open commands still end in doubt.
+
+**Test.** `test_a_stream_that_is_added_or_renamed_costs_no_open_command_its_answer`, seen to fail without the fix, and `test_a_gateway_reads_a_respelt_stream_once…`, seen to fail with the first.

@@ -14,8 +14,17 @@ use crate::{
 #[derive(Default)]
 pub struct Awaited {
     by_subject: HashMap<Vec<u8>, Equals>,
-    /// The common addresses that have answered with an originator, and whether on this connection. Others answer with 0.
-    with_originators: HashMap<u16, bool>,
+    /// The common addresses that have answered with an originator. Others answer with 0.
+    with_originators: HashMap<u16, Shown>,
+}
+
+/// When a station has shown that it uses originators.
+#[derive(PartialEq)]
+enum Shown {
+    OnThisConnection,
+    Earlier,
+    /// Earlier, and on this connection it has given an answer without one.
+    Doubtful,
 }
 
 /// A command that awaits no more.
@@ -64,7 +73,13 @@ impl Awaited {
 
     /// Takes an answer. One that fits no command, as a local panel's does, is dropped.
     pub fn hear(&mut self, answer: Asdu) -> Vec<Settled> {
-        self.with_originators.extend((answer.originator() != 0).then_some((answer.common_address(), true)));
+        if answer.originator() != 0 {
+            self.with_originators.insert(answer.common_address(), Shown::OnThisConnection);
+        } else if self.by_subject.contains_key(&answer.subject())
+            && let Some(shown @ Shown::Earlier) = self.with_originators.get_mut(&answer.common_address())
+        {
+            *shown = Shown::Doubtful;
+        }
         let knows_originators = self.with_originators.contains_key(&answer.common_address());
         let clue = Clue::of(&answer, knows_originators);
         self.settle_after(answer.subject(), knows_originators, |equals| {
@@ -84,14 +99,14 @@ impl Awaited {
 
     /// The next connection may be to another RTU.
     pub fn disconnect(&mut self) {
-        self.with_originators.values_mut().for_each(|is_current| *is_current = false);
+        self.with_originators.values_mut().for_each(|shown| *shown = Shown::Earlier);
     }
 
-    /// This command has had no answer in time. If its station has given no originator since it connected, it is taken for an RTU
-    /// that has none. To assume that sooner would let a local panel's answer pass for a command's.
+    /// This command has had no answer in time. If its station has answered only without originators since it connected, it is
+    /// taken for an RTU that has none. To assume that sooner would let a local panel's answer pass for a command's.
     pub fn miss(&mut self, command: &Asdu) {
         self.with_originators
-            .retain(|&station, is_current| *is_current || station != command.common_address());
+            .retain(|&station, shown| *shown != Shown::Doubtful || station != command.common_address());
     }
 
     fn settle_after(

@@ -12,6 +12,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
+    carrier::is_same_name,
     connection::Connection,
     message::{Answer, CONSUMER, Request, Ticket},
     precedence::{Dates, OVERTAKEN, Precedence},
@@ -35,7 +36,7 @@ struct Gateway {
     /// A sender is known by its stream and its publisher.
     precedence: Precedence<(String, String)>,
     subscriber: Subscriber,
-    /// The subscriber's streams.
+    /// The subscriber's streams, with those that have gone since.
     subscribed: Vec<String>,
     /// A batch is known by its stream and its number.
     tickets: Tickets<(String, u64)>,
@@ -64,7 +65,7 @@ pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, addr
             tokio::select! {
                 rtu = &mut calling => break rtu,
                 event = gateway.subscriber.next() => gateway.take(event, None).await?,
-                Ok(()) = gateway.streams.changed() => gateway.take_up_streams().await,
+                Ok(()) = gateway.streams.changed() => gateway.take_up_streams().await?,
                 () = until(gateway.tickets.deadline()) => gateway.tickets.expire(Instant::now()),
             }
         };
@@ -126,36 +127,40 @@ impl Gateway {
                     Err(why) => return Ok(why),
                 },
                 event = self.subscriber.next(), if has_room => self.take(event, Some(&mut rtu.session)).await?,
-                Ok(()) = self.streams.changed() => self.take_up_streams().await,
+                Ok(()) = self.streams.changed() => self.take_up_streams().await?,
                 () = until(self.tickets.deadline()) => self.tickets.expire(Instant::now()),
             }
         }
     }
 
-    /// Only the subscriber that returned a batch can answer it, so it is kept if streams have only been added.
-    async fn take_up_streams(&mut self) {
+    /// Only the subscriber that returned a batch can answer it, so it is kept, unless a name has come back or is respelt.
+    async fn take_up_streams(&mut self) -> Result<()> {
         let streams = self.streams.borrow().clone();
-        if streams.len() <= self.subscribed.len() || !self.subscribed.iter().all(|it| streams.contains(it)) {
+        let added = Vec::from_iter(streams.iter().filter(|it| !self.subscribed.contains(it)).cloned());
+        let is_respelt = |new: &String| self.subscribed.iter().any(|old| is_same_name(old, new));
+        if added.is_empty() || added.iter().any(is_respelt) {
             return self.subscribe_anew().await;
         }
         info!("reading {} from now on", streams.join(", "));
-        self.subscriber
-            .add(streams.iter().filter(|it| !self.subscribed.contains(it)).cloned().map(Start::Now));
-        self.subscribed = streams;
+        self.subscriber.add(added.iter().cloned().map(Start::Now));
+        self.subscribed.extend(added);
+        Ok(())
     }
 
-    async fn subscribe_anew(&mut self) {
+    async fn subscribe_anew(&mut self) -> Result<()> {
         // If this fails, batches come again, and their tickets are spent.
         _ = self.subscriber.flush().await;
+        // This fails if another gateway has taken the name, which a new subscriber would take back.
+        self.subscriber.ack()?;
         self.subscribed = self.streams.borrow().clone();
         info!("reading {} from now on", self.subscribed.join(", "));
         self.subscriber = subscribe(&self.receiver, &self.subscribed);
+        Ok(())
     }
 
     async fn take(&mut self, event: Result<Event, Error>, rtu: Option<&mut Session>) -> Result<()> {
         if event.is_err() && is_replaced(&mut self.streams).await {
-            self.subscribe_anew().await;
-            return Ok(());
+            return self.subscribe_anew().await;
         }
         let Event { stream, kind } = event?;
         if let Kind::Batch(batch) = kind {

@@ -427,6 +427,19 @@ mod tests {
     }
 
     #[test]
+    fn an_answer_that_is_lost_with_its_connection_lets_no_panel_answer_a_command() {
+        let mut bay = Bay::new();
+        bay.0.hear(double(CLOSE, YES, 3), bay.1);
+        bay.give(1, double(CLOSE, cause::ACTIVATION, 3));
+        bay.0.disconnect(bay.1);
+        bay.wait(TO_CONFIRM);
+        bay.give(2, double(OPEN, cause::ACTIVATION, 3));
+        bay.hear(OPEN, YES);
+        bay.0.hear(double(OPEN, NO, 3), bay.1);
+        assert_eq!(bay.told(), [(1, None), (2, Some(NO))]);
+    }
+
+    #[test]
     fn a_termination_is_the_latest_commands_however_long_an_earlier_one_was_valid() {
         let mut bay = Bay::new();
         bay.0.prepare(

@@ -128,10 +128,7 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
             _ = syncs.tick() => None,
             Ok(()) = streams.changed() => { has_new_stream = true; None }
             event = subscriber.next() => match event {
-                Err(_) if is_replaced(&mut streams).await => {
-                    subscriber = subscribe(&streams.borrow());
-                    continue;
-                }
+                Err(_) if is_replaced(&mut streams).await => { has_new_stream = true; None }
                 event => Some(event?),
             },
         };
@@ -179,6 +176,8 @@ async fn receive(Receive { receiver, folder, tls }: Receive) -> Result<()> {
             _ = subscriber.flush().await.inspect_err(|why| warn!("the next start may repeat files: {why}"));
         }
         if has_new_stream {
+            // This fails if the flush found the name taken, which a new subscriber would take back.
+            subscriber.ack()?;
             subscriber = subscribe(&streams.borrow());
         }
     }

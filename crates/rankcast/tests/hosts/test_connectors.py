@@ -459,7 +459,7 @@ def test_connectors_read_a_stream_that_is_added_while_they_run(grid, takes):
     eventually("a confirmation", lambda: BareMaster().set(1) == CONFIRMED)
 
 
-def test_a_stream_that_is_added_costs_no_open_command_its_answer(grid):
+def test_a_stream_that_is_added_or_renamed_costs_no_open_command_its_answer(grid):
     plant, master = working_plant(grid)
     rtu = BareRtu(plant)
     master.send(1)
@@ -469,6 +469,9 @@ def test_a_stream_that_is_added_costs_no_open_command_its_answer(grid):
     # An RTU has 30 s to terminate a command.
     add_stream(grid)
     eventually("the new stream", lambda: "south" in plant.log("rtu"))
+    grid.edit('name = "south"', 'name = "west"')
+    grid.ok("topology", "apply", "--via", "monitor", "--yes")
+    eventually("its new name", lambda: "west" in plant.log("rtu"))
     rtu.answer(command, TERMINATED)
     assert master.input.read(master.input.read(2)[1])[6] == TERMINATED
 
@@ -482,6 +485,20 @@ def test_a_gateway_reads_a_respelt_stream_once_and_still_gives_way_to_a_second(g
     assert [master.set(value) for value in range(2, 7)] == [CONFIRMED] * 5
     second = grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()])
     assert plant.gateways["rtu"].wait(30) == 1 and second.poll() is None
+
+
+@pytest.mark.parametrize("connector", [[RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()], RECEIVE])
+def test_a_connector_that_wakes_to_a_new_stream_leaves_its_name_to_its_replacement(grid, connector):
+    plant, _ = working_plant(grid)
+    first = plant.gateways["rtu"] if connector != RECEIVE else grid.process(RECEIVE)
+    assert connector != RECEIVE or send(grid, "before").returncode == 0
+    first.send_signal(signal.SIGSTOP)
+    second = grid.process(connector)
+    time.sleep(3)
+    add_stream(grid)
+    first.send_signal(signal.SIGCONT)
+    eventually("an end", lambda: first.poll() is not None or second.poll() is not None)
+    assert (first.poll(), second.poll()) == (1, None)
 
 
 def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
