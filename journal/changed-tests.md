@@ -415,3 +415,5 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 | The test of probes | It allowed 2 s when it was new, and now 3 s. | It stands: each end probes once a second. |
 | `a_script_must_say_what_becomes…` | An expected failure again, as [its fix was undone](revoking-in-a-script.md). | The bug is a known issue. |
 | `a_stored_high_water_mark…` | Narrower: no release was checked without a relay. | Only a mesh at format 6 starts one. |
+| `an_order_loses_…`, in 56b343be | Perhaps weaker: two cases went from 12 segments to 9. | Damage among due batches is an expected failure of its own. |
+| `a_group_that_an_unknown_fork_has_enlarged…` | An expected failure again, as [its fix was undone](bugs/addresses-large-addition-beyond-a-fork.md). | The bug is a known issue. |
