@@ -417,3 +417,5 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 | `a_stored_high_water_mark…` | Narrower: no release was checked without a relay. | Only a mesh at format 6 starts one. |
 | `an_order_loses_…`, in 56b343be | Perhaps weaker: two cases went from 12 segments to 9. | Damage among due batches is an expected failure of its own. |
 | `a_group_that_an_unknown_fork_has_enlarged…` | An expected failure again, as [its fix was undone](bugs/addresses-large-addition-beyond-a-fork.md). | The bug is a known issue. |
+| `the_sources_queue_keeps_commands_out…` | It had lost its checks that the rule renews and lapses. | Restored. |
+| `an_originator_is_demanded…` | Stricter on false confirmations, and it accepts one lost confirmation. | It stands, as a panel's answer looks the same. |

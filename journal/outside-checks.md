@@ -55,6 +55,8 @@ The last ones had three to five cores each, on a machine with a load of 15 to 14
 | fixes to the log | da8d45fd | 14 | 9 | 4 | Of 109 with damaged disks and orders, 84 held, 14 showed finds, 9 gave an expected `diverged` notice and 2 were refused. One with power cuts held. |
 | fixes to clients and gateways | da8d45fd | 25 | 9 | 7 | Twelve held, with 265 faults. One with a gateway of 0.5.0 reversed commands. Three failed by their harness. |
 | fixes to the operator's tools | da8d45fd | 16 | 10 | 7 | 13 forks, 8 changes of format and 88 changes of groups in an upgrade held. One of 10 with a large group stalled. |
+| mends to the log and merges | e4732ab1 | 14 | 5 | 2 | Of 163 with damaged disks, 148 held. Eight lost a batch before a removed segment, and one lost 137 after two disasters, not traced. Two showed finds, one a known issue, and three a fault of the checker. Of 98 merges, 83 held, 6 gave `ambiguous` gaps, and 9 were void. |
+| mends to clients and gateways | e4732ab1 | 16 | 8 | 8 | Four held, with 44 faults, as did 4,131 files. |
 
 That check of a record covered exact bytes, order, recovery, ages, sealing, receipts and replies. It left out the full load, the codec, failover's timing, snapshots, access, links, the C client, connectors, tools and bounds.
 Nobody has tried the embedded receiver, the real systemd units, relays that forge receipts, or a run of hours.

@@ -14,4 +14,4 @@ Found by a tester (a model) of the clients, on real processes. 0.5.0 has it too.
 
 **Tests.** `test_a_stream_that_a_file_crowds_still_carries_commands`, seen to fail without the fix, and `the_sources_queue_keeps_commands_out_only_once_one_has_been_too_late`.
 
-**Still open.** That tester sent a burst of 40 beside four files, and then no command got through for 25 s. Crowding is noted only once a late commit's refusal has come back, and abandoned batches stay queued. `test_a_crowded_stream_carries_commands_soon_after_a_burst` is the expected failure.
+**Still open.** That tester sent a burst of 40 beside four files, and then no command got through for 25 s. Since stalls no longer count, the next tester saw none in 75 s, as on 0.5.0: a queue in which no batch gets its number in time looks like a stall. Crowding is noted only once a late commit's refusal has come back, and abandoned batches stay queued. `test_a_crowded_stream_carries_commands_soon_after_a_burst` is the expected failure.

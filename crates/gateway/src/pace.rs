@@ -117,6 +117,10 @@ mod tests {
         assert!(admits(&mut pace, 13));
         // Nor is a stall, in which nothing gets a number.
         assert!(admits(&mut pace, 16));
+        // Each refusal renews the rule, which otherwise lapses.
+        pace.send(at(17));
+        pace.settle(at(12), Some(at(20)));
+        assert!(!admits(&mut pace, 20) && !admits(&mut pace, 29) && admits(&mut pace, 39));
     }
 
     #[test]
