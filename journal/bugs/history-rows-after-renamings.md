@@ -18,3 +18,4 @@
 **After restarts of all the log's nodes** the row stayed, which was an expected failure. From format 6, once any receiver has been removed or renamed, each header carries its source's version, in about 12 B. `a_receiver_that_was_removed_while_the_monitor_was_away_…` now passes.
 
 **Still open.** At format 5 the row stays, which is the expected failure now. It may after a change of `takes` too, if no receiver has ever been removed.
+It also stays at any format if the monitor has missed a further version, as a tester (a model) of the fix showed on real processes. The monitor dates the removal by the version that it returns to. That is an expected failure too. A topology could record the version of each removal, which has not been tried.

@@ -284,6 +284,25 @@ fn at_format_5_a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row
 }
 
 #[test]
+#[should_panic(expected = "known bug: the monitor dates a removal by the version that it returns to")]
+fn a_removed_receiver_has_no_row_for_later_batches_though_the_monitor_has_missed_two_versions() {
+    let mut rig = Rig::new(&two_paths().receiver("y", &["c"]));
+    rig.world.kill(rig.id("y"));
+    rig.world.kill(rig.id("m"));
+    for _ in 0..2 {
+        rig.mesh = two_paths().after(&rig.mesh);
+        rig.apply("b", &rig.mesh.clone());
+        rig.wait(3000);
+        rig.offer();
+        rig.wait(1000);
+    }
+    rig.world.start(rig.id("m"));
+    rig.wait(10_000);
+    let has_row = records(&mut rig)[0].receivers.iter().any(|it| it.receiver == "y");
+    assert!(!has_row, "known bug: the monitor dates a removal by the version that it returns to");
+}
+
+#[test]
 fn a_full_disk_gets_one_empty_file_and_the_history_is_whole_once_it_has_room() {
     let mut rig = Rig::new(&two_paths());
     let before = segments(&mut rig).len();
