@@ -6,7 +6,9 @@
 
 **Cause.** The command saved the version before its last check. And `apply` never looked at an order's runs.
 
-**Fix.** It saves after that check. `apply` refuses a new order that names an earlier run of a keeper, which covers `--print` too. While the stream has a writer, it also refuses one that names a keeper which is not heard. A restart within the last two seconds can go unseen.
+**Fix.** It saves after that check. `apply` refuses a new order that names an earlier run of a keeper, which covers `--print` too.
+
+**What is left.** It takes an order whose keeper is down, or has restarted within two seconds. Refusing one whose keeper is not heard also refused a merge across a split, so that was undone. `an_order_is_not_applied_while_a_keeper_that_it_names_is_down` is the expected failure.
 
 **Tests.** `an_order_that_is_refused_for_its_format_leaves_nothing_signed` and `an_order_is_not_applied_once_a_keeper_that_it_names_has_restarted`. Both failed without the fix.
 

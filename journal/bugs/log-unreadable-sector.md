@@ -11,3 +11,5 @@
 **Tests.** Those in `sectors.rs`, on a stand-in for the file. The tester's script, which makes `pread` fail, passes in its four forms. No real bad sector was tried.
 
 **Cost.** Such a read takes three more tries of each bad block, and drops the file from the cache. A sector that would have recovered later counts as damaged until it is read again.
+
+**What is left,** as a tester (a model) found. If a whole short segment is unreadable, no block beside it shows that the disk works. The keeper stays out, and an order gives up all that only it holds, with a warning. Another file could be the witness, which we have not tried. It has no expected failure.

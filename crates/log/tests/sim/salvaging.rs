@@ -242,3 +242,33 @@ fn an_era_opens_though_one_survivor_has_lost_its_latest_charter() {
         check_converged_but_for(world, SOURCE, &[]);
     }
 }
+
+/// An expected failure, which stops at the keeper's own invariant: see journal/bugs/log-second-salvage-voids-the-first.md.
+#[test]
+#[should_panic(expected = "is past Fence")]
+fn a_second_salvage_keeps_what_the_first_has_saved() {
+    let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
+    let commit = |world: &mut World, requests: Range<u64>| {
+        for request in requests {
+            let publisher = format!("p{request}");
+            let publish = Publish { payload: format!("batch {request:04}").into(), ..publish(&publisher, 1) };
+            world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        }
+        world.run(ms(500));
+    };
+    let order_beside = |world: &mut World, survivor: usize, damaged: Seq| {
+        [SOURCE, STANDBY, a, b, c].into_iter().filter(|&it| it != survivor).for_each(|host| world.wipe(host));
+        world.cut_power(survivor);
+        damage_last_segment(world, survivor, |segment| frame_of(segment, damaged));
+        [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
+        world.run(ms(2000));
+        world.order(|stream| stream.era += 1);
+        world.run(ms(3000));
+    };
+    commit(world, 1..11);
+    order_beside(world, a, 3);
+    commit(world, 11..14);
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, 11);
+    order_beside(world, b, 1);
+    assert_eq!(world.extent(SOURCE).unwrap().voids[0].start, 11, "sound batches are given up");
+}

@@ -111,16 +111,9 @@ pub fn check_order_can_open(
     let reports = reports(&status.nodes, in_force, stream, RECENT);
     let reached = reports.iter().map(|(_, log)| log.era).fold(in_force.streams[&stream].era, u16::max);
     let order = next.streams.get(&stream).filter(|it| it.era > reached).and_then(|_| next.order(stream));
-    let is_written = reports.iter().any(|(node, _)| node.role == Role::Source && is_live(node));
     for (&keeper, &named) in order.iter().flat_map(|order| &order.seats) {
         let name = in_force.node_name(keeper);
         let now = reports.iter().find_map(|(_, log)| log.runs.get(&name));
-        ensure!(
-            named.is_none() || now.is_some() || !is_written,
-            "nothing was applied: nothing is heard of {name}, which the order for stream {0} names, so that would halt it. \
-             Run `rankcast log restart {0}` again, or go back to the version in force if the log needs no restart",
-            in_force.stream_name(stream)
-        );
         ensure!(
             named.zip(now).is_none_or(|(named, &now)| named == now),
             "nothing was applied: {name} has restarted since the order for stream {0} was made, so that would halt it. Run \
