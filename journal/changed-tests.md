@@ -419,3 +419,6 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 | `a_group_that_an_unknown_fork_has_enlarged…` | An expected failure again, as [its fix was undone](bugs/addresses-large-addition-beyond-a-fork.md). | The bug is a known issue. |
 | `the_sources_queue_keeps_commands_out…` | It had lost its checks that the rule renews and lapses. | Restored. |
 | `an_originator_is_demanded…` | Stricter on false confirmations, and it accepts one lost confirmation. | It stands, as a panel's answer looks the same. |
+| `copies_do_not_flood…` | Looser than when it was new: 90 kB/s for 100, on 24 seeds for 8. A link that falls slowly behind passes. | Still so. The flood is a known issue. |
+
+Nobody else has read the changes to tests after e4732ab1, among them two of `outages.rs` that wait 4 s before a stream is added.
