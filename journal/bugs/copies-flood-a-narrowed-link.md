@@ -34,3 +34,5 @@ On short lossy links the rules changed every run, and `heavier-loss-on-a-long-tr
 **Cost.** A link that really loses that much goes without copies for a round trip or two at a time. Nothing changes on the wire.
 
 **Tests.** `copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue`, and `scenarios/fade-of-a-wide-trunk-after-heavy-loss.toml`. Without the fix, 3 and 5 of their 24 seeds miss their limits.
+
+**At 150 ms.** A later tester (a model) lost batches in 3 of 30 real meshes, and in none of 19 on 0.5.0. `failing/fade-of-a-wide-trunk-at-150-ms` shows it. We tried restarting the window at every pause, as 0.5.0 does. That took this scenario from 1 failure in 64 seeds to none, but `long-bursts-on-a-long-trunk` from 3 in 96 to 13. So the rule stays.
