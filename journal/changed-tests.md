@@ -420,5 +420,5 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 | `the_sources_queue_keeps_commands_out…` | It had lost its checks that the rule renews and lapses. | Restored. |
 | `an_originator_is_demanded…` | Stricter on false confirmations, and it accepts one lost confirmation. | It stands, as a panel's answer looks the same. |
 | `copies_do_not_flood…` | Looser than when it was new: 90 kB/s for 100, on 24 seeds for 8. A link that falls slowly behind passes. | Still so. The flood is a known issue. |
-
-Nobody else has read the changes to tests after e4732ab1, among them two of `outages.rs` that wait 4 s before a stream is added.
+| Two of `outages.rs` on added streams | Weaker than when they were new: they wait 4 s, or for the stream's beginning, before they publish. | Still so. `cli.md` states that window. |
+| The refusal of an order whose keeper is unheard, in `orders.rs` | An expected failure, as its fix refused merges and was undone. | The bug is a known issue. |

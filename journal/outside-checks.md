@@ -58,9 +58,10 @@ The last ones had three to five cores each, on a machine with a load of 15 to 14
 | mends to the log and merges | e4732ab1 | 14 | 5 | 2 | Of 163 with damaged disks, 148 held. Eight lost a batch before a removed segment, and one lost 137 after two disasters, not traced. Two showed finds, one a known issue, and three a fault of the checker. Of 98 merges, 83 held, 6 gave `ambiguous` gaps, and 9 were void. |
 | mends to clients and gateways | e4732ab1 | 16 | 8 | 8 | Four held, with 44 faults, as did 4,131 files. |
 | mends to links | e4732ab1 | 20 | 1 | an older one | 3 of 30 meshes lost batches on a trunk of 150 ms that narrowed, against none of 19 on 0.5.0. About 40 with other fades lost nothing. None of 122 simulated scenarios was worse than before. |
+| the last mends | 8b278383 | 8 | 4 | 4 | Three held, with 36 renamings, 1,746 commands and 72 files. Eight runs failed as the harness renamed a gateway's own stream. |
 
 That check of a record covered exact bytes, order, recovery, ages, sealing, receipts and replies. It left out the full load, the codec, failover's timing, snapshots, access, links, the C client, connectors, tools and bounds.
-No tester has tried what followed e4732ab1: the rule for streams that `subscribe --from now` hears of late, the connectors' last mends, and the undoing of one check of orders.
+No tester has tried the mends of three of those last four finds, which their scripts now pass.
 The log's nemesis passed 11,440 new seeds at 56b343be. Of 7,675 at e4732ab1, seed 7100104 fails. Its trace has both holders' disks emptied within 3 s, and nobody has checked whether that excuses it.
 Nobody has tried the embedded receiver, the real systemd units, relays that forge receipts, or a run of hours.
 

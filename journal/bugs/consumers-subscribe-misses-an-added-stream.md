@@ -19,3 +19,7 @@
 The same tester found that a subscriber ended with its first stream, though it had been given another, and that an added stream began at whichever receiver the first was at. `a_run_from_now_gets_no_older_batch…`, `an_added_stream_goes_on_when…` and `an_added_stream_starts_at…` failed before those mends.
 
 **Cost.** A second connection, a call each second, and `all_streams` in `Description`. A receiver of 0.5.0 lacks that field, so there every added stream starts at `--from`. An output may now get another stream's batches without a restart: `--stream` prevents that.
+
+**With a fallback,** as the last tester (a model) found, the run heard a source there while its first receiver was cut off. It then took an older stream for new, and ran its commands. A stream that any listed receiver knows in the run's first 3 s no longer counts as new. `test_a_run_from_now_at_its_fallback…` was seen to fail without that.
+
+**Open, with no test.** A run that has yet to hear a source starts a new stream at `--from`. With `--position` and no `--from`, it only warns.

@@ -8,7 +8,7 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 
 **Fix.** It is kept for each common address, and forgotten once a command goes unanswered on a connection where that station has answered, but never with an originator.
 
-**What failed.** 88c43bbb forgot it with each connection. A tester (a model) of these fixes then had a local panel's confirmation pass for a command that the RTU refused. The next did the same to 60d3e2a5 with an answer that was lost with the connection.
+**What failed.** 88c43bbb forgot it with each connection. A tester (a model) of these fixes then had a local panel's confirmation pass for a command that the RTU refused. The next did the same to 60d3e2a5 with an answer that was lost with the connection, and the last to e3872293 with a master of originator 0.
 
 **Cost.** After such a swap, the commands of the first 10 s end in doubt, so the finder's script still fails. Until then, nothing tells the new RTU's answer from a panel's.
 

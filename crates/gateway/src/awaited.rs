@@ -75,7 +75,8 @@ impl Awaited {
     pub fn hear(&mut self, answer: Asdu) -> Vec<Settled> {
         if answer.originator() != 0 {
             self.with_originators.insert(answer.common_address(), Shown::OnThisConnection);
-        } else if self.by_subject.contains_key(&answer.subject())
+        } else if let Some(equals) = self.by_subject.get(&answer.subject())
+            && equals.commands.iter().all(|(_, command)| command.originator() != 0)
             && let Some(shown @ Shown::Earlier) = self.with_originators.get_mut(&answer.common_address())
         {
             *shown = Shown::Doubtful;

@@ -133,12 +133,13 @@ impl Gateway {
         }
     }
 
-    /// Only the subscriber that returned a batch can answer it, so it is kept, unless a name has come back or is respelt.
+    /// Only the subscriber that returned a batch can answer it, so it is kept, unless a name has come back or is respelt,
+    /// or none of its streams is left.
     async fn take_up_streams(&mut self) -> Result<()> {
         let streams = self.streams.borrow().clone();
         let added = Vec::from_iter(streams.iter().filter(|it| !self.subscribed.contains(it)).cloned());
         let is_respelt = |new: &String| self.subscribed.iter().any(|old| is_same_name(old, new));
-        if added.is_empty() || added.iter().any(is_respelt) {
+        if added.is_empty() || added.len() == streams.len() || added.iter().any(is_respelt) {
             return self.subscribe_anew().await;
         }
         info!("reading {} from now on", streams.join(", "));

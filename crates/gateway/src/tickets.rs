@@ -432,11 +432,14 @@ mod tests {
         bay.0.hear(double(CLOSE, YES, 3), bay.1);
         bay.give(1, double(CLOSE, cause::ACTIVATION, 3));
         bay.0.disconnect(bay.1);
+        // Nor does the true answer to a command without an originator.
+        bay.order(3, OPEN);
+        bay.hear(OPEN, YES);
         bay.wait(TO_CONFIRM);
         bay.give(2, double(OPEN, cause::ACTIVATION, 3));
         bay.hear(OPEN, YES);
         bay.0.hear(double(OPEN, NO, 3), bay.1);
-        assert_eq!(bay.told(), [(1, None), (2, Some(NO))]);
+        assert_eq!(bay.told(), [(3, Some(YES)), (1, None), (2, Some(NO))]);
     }
 
     #[test]

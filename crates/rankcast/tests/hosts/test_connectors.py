@@ -501,6 +501,41 @@ def test_a_connector_that_wakes_to_a_new_stream_leaves_its_name_to_its_replaceme
     assert (first.poll(), second.poll()) == (1, None)
 
 
+def test_a_gateway_that_wakes_to_another_stream_in_place_of_its_own_goes_on(grid):
+    plant, _ = working_plant(grid)
+    gateway = plant.gateways["rtu"]
+    gateway.send_signal(signal.SIGSTOP)
+    grid.edit('name = "receiver-1"\n', 'name = "receiver-1"\ntakes = ["south"]\n')
+    add_stream(grid)
+    time.sleep(2)
+    gateway.send_signal(signal.SIGCONT)
+    eventually("the new stream", lambda: "south" in plant.log("rtu"))
+    with pytest.raises(subprocess.TimeoutExpired):
+        gateway.wait(5)
+
+
+def test_a_run_from_now_at_its_fallback_gets_no_older_batch_of_a_stream_that_it_hears_of_late(grid):
+    grid.init()
+    grid.start()
+    nodes = tomllib.loads((grid / "topology.toml").read_text())["node"]
+    port = next(it["address"] for it in nodes if it["name"] == "receiver-1").split(":")[1]
+    sh("nft add table ip cut", "nft 'add chain ip cut in { type filter hook input priority 0; }'")
+    sh(*(f"nft add rule ip cut in udp {end} {port} drop" for end in ["sport", "dport"]))
+    add_stream(grid)
+    grid.ok("publish", "source-2", given="old")
+    ran, notices = grid / "ran", grid / "notices"
+    flags = ["receiver-1", "--fallback", "receiver-2", "--from", "now", "--exec", "cat >>ran"]
+    with notices.open("w") as log:
+        grid.process([RANKCAST, "subscribe", *flags], stderr=log)
+    eventually("the fallback", lambda: "north: live" in notices.read_text())
+    time.sleep(4)
+    sh("nft delete table ip cut")
+    eventually("the stream's beginning", lambda: "south: begins at" in notices.read_text())
+    grid.ok("publish", "source-2", given="new")
+    eventually("the new batch", lambda: ran.exists() and "new" in ran.read_text())
+    assert ran.read_text() == "new"
+
+
 def test_a_stream_that_a_file_crowds_still_carries_commands(grid):
     plant, master = plant_on_a_slow_stream(grid)
     (grid / "firmware").write_bytes(bytes(38_000_000))

@@ -155,7 +155,7 @@ pub fn run(args: Args) -> Result<()> {
                     taken = streams_taken(&receivers, file.as_ref(), &args) => taken?,
                     () = &mut stop => return Ok(()),
                 };
-                additions = Some(Additions::watch(&receivers[0], &node, &others));
+                additions = Some(Additions::watch(&receivers, &node, &others));
                 (node.streams, others)
             }
         };

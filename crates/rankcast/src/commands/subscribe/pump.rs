@@ -32,7 +32,7 @@ const TO_LEAVE: Duration = Duration::from_secs(1);
 /// When to say why the command has not ended.
 const TO_HINT: Duration = Duration::from_secs(5);
 /// A receiver that was away has the latest topology, and this run has seen that, so long after it hears a source.
-const TO_CATCH_UP: Duration = Duration::from_secs(3);
+pub const TO_CATCH_UP: Duration = Duration::from_secs(3);
 
 pub struct Pump<'a> {
     args: &'a Args,
