@@ -35,11 +35,13 @@ pub enum Format {
     Five = 5,
     /// Every node knows what release 0.6.0 says to its peers, and the topology's keys of that release.
     Six = 6,
+    /// Every node knows what release 0.7.0 says to its peers, and the topology's keys of that release.
+    Seven = 7,
 }
 
 impl Format {
     /// What a new deployment gets.
-    pub const NEWEST: Self = Self::Six;
+    pub const NEWEST: Self = Self::Seven;
     /// The oldest that nodes run. Earlier ones are still read, for the proofs and headers that name them.
     pub const OLDEST_LIVE: Self = Self::Four;
 }
@@ -233,7 +235,8 @@ impl TryFrom<u8> for Format {
             4 => Ok(Self::Four),
             5 => Ok(Self::Five),
             6 => Ok(Self::Six),
-            _ => Err(format!("format is {number}, and this release knows 1 to 6")),
+            7 => Ok(Self::Seven),
+            _ => Err(format!("format is {number}, and this release knows 1 to 7")),
         }
     }
 }

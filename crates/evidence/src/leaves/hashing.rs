@@ -23,9 +23,7 @@ pub fn hash_all<'a>(
     match format {
         Format::One => take(&blake2b_all(domain, items)),
         // The level above binds each hash's place, as the plan fixes the tree's shape.
-        Format::Two | Format::Three | Format::Four | Format::Five | Format::Six => {
-            blake3_all(domain, items.map(|(_, item)| item), take)
-        }
+        _ => blake3_all(domain, items.map(|(_, item)| item), take),
     }
 }
 
@@ -35,9 +33,7 @@ pub fn root(format: Format, groups: &[u8]) -> Hash {
             let hash = Params::new().hash_length(HASH).personal(ROOT).hash(groups);
             Hash(std::array::from_fn(|at| hash.as_bytes()[at]))
         }
-        Format::Two | Format::Three | Format::Four | Format::Five | Format::Six => {
-            blake3::keyed_hash(&key(ROOT, groups.len()), groups).into()
-        }
+        _ => blake3::keyed_hash(&key(ROOT, groups.len()), groups).into(),
     }
 }
 
