@@ -81,6 +81,10 @@ impl<O: Clone> Worker<O> {
         out.io.lag = self.lag;
         out.io.dropped_at = self.ports.dropped_at;
         out.io.overloaded_until = self.load.overloaded_until();
+        if let Input::Link { link, .. } = input {
+            out.io.gauges.remove(&link);
+            out.io.gauges.extend(self.ports.gauge(link).map(|gauge| (link, gauge)));
+        }
         let mut next = Some(input);
         while let Some(input) = next {
             host.handle(machine.as_mut(), input, out);
@@ -96,15 +100,19 @@ impl<O: Clone> Worker<O> {
                 |action: &mut Action| matches!(action, Action::Frames { .. } | Action::Message { .. });
             for action in out.io.actions.extract_if(.., is_sent) {
                 match action {
-                    Action::Frames { link, frames } => {
+                    Action::Frames { link, frames, priority } => {
                         host.spend(Work::Output, 1, frames.iter().map(|frame| frame.len()).sum());
                         match self.placement.senders.get(&link) {
-                            None => self.ports.send(link, lane, frames, host),
+                            None => self.ports.send(link, lane, priority, frames, host),
                             Some(senders) => {
                                 let sender = senders[self.index % senders.len()];
                                 let (count, bytes) = (frames.len(), frames.iter().map(|it| it.len()).sum());
-                                if !host.offer(sender, Mail::Frames(link, lane, frames), Class::Frames, bytes)
-                                {
+                                if !host.offer(
+                                    sender,
+                                    Mail::Frames(link, lane, priority, frames),
+                                    Class::Frames,
+                                    bytes,
+                                ) {
                                     host.count(Counter::FramesShed, count as u64);
                                 }
                             }
@@ -114,7 +122,7 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, .. } if !self.ports.is_up(link) && lane != Lane::Mesh => {
                         host.count(Counter::MessagesDropped, 1);
                     }
-                    Action::Message { link, lane, topic, bytes, carriage } => {
+                    Action::Message { link, lane, topic, bytes, carriage, .. } => {
                         let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
                         host.spend(Work::Output, 1, len);
                         let Some(message) = self.ports.trail(message, out.io.now) else { continue };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_link::{Gate, Session};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, Role, SecretKey};
-use rankcast_wire::{Carriage, Lane, Time, Topic, disk};
+use rankcast_wire::{Carriage, Lane, Time, Topic, disk, flow::Priority};
 
 use crate::{Datagrams, Route, Run};
 
@@ -21,7 +21,7 @@ pub enum Mail<O> {
     /// Its lane's datagrams, which worker 0 has read.
     Sealed(Run),
     /// Another worker's frames, to seal and send.
-    Frames(LinkId, Lane, Vec<Bytes>),
+    Frames(LinkId, Lane, Priority, Vec<Bytes>),
     /// A message has come for its lane.
     Message(Message),
     /// A message for the mesh lane has come by a lingering link, which lanes take to be down.

@@ -3,13 +3,17 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use rankcast_link::{Channel, MAX_BATCH_BYTES, Throttle};
 use rankcast_topology::{LinkId, StreamId};
-use rankcast_wire::{Counter, Lane, Time, Topic, earliest};
+use rankcast_wire::{
+    Counter, Lane, Time, Topic, earliest,
+    flow::{Gauge, Priority},
+};
 
 use crate::{Class, Host, LinkMail, Mail, Message, Route, Run, Work, mail::Up};
 
@@ -91,6 +95,11 @@ impl<O> Ports<O> {
         (!self.up.get(&link)?.link.session.has_ended()).then_some(link)
     }
 
+    /// What lanes can read of a link, if it is up.
+    pub fn gauge(&self, link: LinkId) -> Option<Arc<dyn Gauge>> {
+        Some(self.up.get(&link)?.link.gate.clone())
+    }
+
     pub fn links(&self) -> Vec<LinkId> {
         self.up.keys().copied().collect()
     }
@@ -130,10 +139,17 @@ impl<O> Ports<O> {
         Some(frames)
     }
 
-    pub fn send(&mut self, link: LinkId, lane: Lane, frames: Vec<Bytes>, host: &mut dyn Host<O>) {
+    pub fn send(
+        &mut self,
+        link: LinkId,
+        lane: Lane,
+        priority: Priority,
+        frames: Vec<Bytes>,
+        host: &mut dyn Host<O>,
+    ) {
         let Some(port) = self.up.get_mut(&link) else { return };
         let now = host.now();
-        if let Some(frames) = port.link.gate.offer(now, lane, frames) {
+        if let Some(frames) = port.link.gate.offer(now, lane, priority, frames) {
             match lane {
                 Lane::Stream(stream) if port.link.session.account(stream).1.is_some() => {
                     port.throttles.entry(stream).or_default().offer(frames, now);

@@ -117,7 +117,7 @@ impl<O: Clone> Worker<O> {
             }
             Mail::Links(_) => debug_assert!(false, "only worker 0 has the links"),
             Mail::Sealed(run) => self.queue(run, host),
-            Mail::Frames(link, lane, frames) => self.ports.send(link, lane, frames, host),
+            Mail::Frames(link, lane, priority, frames) => self.ports.send(link, lane, priority, frames, host),
             // On worker 0 it has waited its turn already, as datagrams.
             Mail::Message(message) if self.index == 0 || self.backlog.is_empty() => self.hear(message, host),
             Mail::Message(message) => {

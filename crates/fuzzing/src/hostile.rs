@@ -81,7 +81,9 @@ struct Garbler {
 impl Garbler {
     fn garble(&mut self, action: &Action) -> Option<Action> {
         let (sent, lane) = match *action {
-            Action::Frames { link, ref frames } => (Input::Frames { link, frames: frames.clone() }, STREAM),
+            Action::Frames { link, ref frames, .. } => {
+                (Input::Frames { link, frames: frames.clone() }, STREAM)
+            }
             Action::Message { link, lane, topic, ref bytes, .. } => {
                 (Input::Message { link, topic, bytes: bytes.clone() }, lane)
             }
@@ -94,10 +96,8 @@ impl Garbler {
         match (0..attempts)
             .find_map(|_| forger.rewrite(&sent, *layers.choose(rng)?, &mut |bytes| mutate(bytes, rng)))?
         {
-            Input::Frames { link, frames } => Some(Action::Frames { link, frames }),
-            Input::Message { link, topic, bytes } => {
-                Some(Action::Message { link, lane, topic, bytes, carriage: Default::default() })
-            }
+            Input::Frames { link, frames } => Some(Action::frames(link, frames)),
+            Input::Message { link, topic, bytes } => Some(Action::message(link, lane, topic, bytes)),
             _ => None,
         }
     }

@@ -66,6 +66,7 @@ pub(crate) fn send(envelope: &Envelope, mesh: &Mesh, me: NodeId, out: &mut Outbo
     let lane = if far.role == Role::Monitor { Lane::Mesh } else { Lane::Stream(envelope.stream) };
     let carriage = if far.role == Role::Receiver { Carriage::OnBeat(QUICK_BEAT) } else { Carriage::Soft };
     out.actions.push(Action::Message {
+        priority: rankcast_wire::flow::Priority::of(Topic::History),
         link,
         lane,
         topic: Topic::History,

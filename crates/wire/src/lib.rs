@@ -11,6 +11,7 @@ pub mod disk;
 mod entropy;
 mod event;
 mod flight;
+pub mod flow;
 mod identity;
 mod lineage;
 mod message;

@@ -16,8 +16,7 @@ use crate::Time;
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
-/// What the frames of a repair start with, and no frame of the live feed does. On a capped link they get
-/// only the capacity that other frames leave.
+/// What the frames of a repair start with, and no frame of the live feed does.
 pub const REPAIR_FRAME: u8 = 0xC0;
 
 /// Whether a frame is part of a repair.

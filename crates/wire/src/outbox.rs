@@ -1,11 +1,16 @@
 //! Where a state machine reads the time and leaves its work.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh};
 use serde::Serialize;
 
 use crate::{
-    Carriage, Counter, Counters, Entropy, Event, Lane, Phase, Time, Topic, api::Reply, disk, encode,
+    Carriage, Counter, Counters, Entropy, Event, Lane, Phase, Time, Topic,
+    api::Reply,
+    disk, encode,
+    flow::{Gauge, Path, Priority, Room},
 };
 
 /// Something that the runtime or the simulator does for a state machine.
@@ -17,6 +22,8 @@ pub enum Action {
         link: LinkId,
         /// Each at most [`rankcast_topology::Link::max_frame`] long.
         frames: Vec<Bytes>,
+        /// How much the neighbour needs them.
+        priority: Priority,
     },
     /// Sends a message to a neighbour.
     Message {
@@ -30,6 +37,8 @@ pub enum Action {
         bytes: Bytes,
         /// How it travels.
         carriage: Carriage,
+        /// How much the neighbour needs it.
+        priority: Priority,
     },
     /// Works on the node's folder.
     Disk(disk::Request),
@@ -39,6 +48,25 @@ pub enum Action {
     Event(Event),
     /// Saves a newer topology, moves the links to it, and hands it to every lane.
     Adopt(Mesh),
+}
+
+impl Action {
+    /// Frames of the live feed.
+    pub fn frames(link: LinkId, frames: Vec<Bytes>) -> Self {
+        Self::Frames { link, frames, priority: Priority::Feed }
+    }
+
+    /// A reliable message for any lane of a neighbour, with its topic's usual priority.
+    pub fn message(link: LinkId, lane: Lane, topic: Topic, bytes: Bytes) -> Self {
+        Self::Message {
+            link,
+            lane,
+            topic,
+            bytes,
+            carriage: Carriage::Reliable,
+            priority: Priority::of(topic),
+        }
+    }
 }
 
 /// The time now, and what one lane has asked for since the outbox was last emptied.
@@ -54,6 +82,8 @@ pub struct Outbox {
     pub dropped_at: Option<Time>,
     /// See [`Outbox::is_overloaded`].
     pub overloaded_until: Time,
+    /// The links that are up. See [`Outbox::path`] and [`Outbox::room`].
+    pub gauges: BTreeMap<LinkId, Arc<dyn Gauge>>,
     /// For nonces.
     pub entropy: Entropy,
     /// The lane that writes here.
@@ -74,6 +104,7 @@ impl Outbox {
             lag: Default::default(),
             dropped_at: None,
             overloaded_until: Time(0),
+            gauges: BTreeMap::new(),
             entropy,
             lane,
             actions: Vec::new(),
@@ -86,9 +117,42 @@ impl Outbox {
         self.now < self.overloaded_until
     }
 
-    /// Sends frames.
+    /// The outward direction of a link. One that is down has no known limit.
+    pub fn path(&self, link: LinkId) -> Path {
+        self.gauges.get(&link).map(|gauge| gauge.path()).unwrap_or_default()
+    }
+
+    /// Whether a link wants more bytes of a priority, beyond those in this outbox. All lanes share that room. It is advice:
+    /// a link takes more too, until its queue is full.
+    pub fn room(&self, link: LinkId, priority: Priority) -> Room {
+        let coming = self.actions.iter().map(|action| match action {
+            Action::Frames { link: on, priority: of, frames } if (*on, *of) == (link, priority) => {
+                frames.iter().map(Bytes::len).sum()
+            }
+            Action::Message { link: on, priority: of, bytes, .. } if (*on, *of) == (link, priority) => {
+                bytes.len()
+            }
+            _ => 0,
+        });
+        self.gauges
+            .get(&link)
+            .map_or(Room::Now(usize::MAX), |gauge| gauge.room(self.now, priority, coming.sum()))
+    }
+
+    /// Sends frames of the live feed.
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>) {
-        self.actions.push(Action::Frames { link, frames });
+        self.frames_at(Priority::Feed, link, frames);
+    }
+
+    /// Sends frames of any priority.
+    pub fn frames_at(&mut self, priority: Priority, link: LinkId, frames: Vec<Bytes>) {
+        self.actions.push(Action::Frames { link, frames, priority });
+    }
+
+    /// Sends a reliable message of any priority. It may overtake messages of its topic that have a lower one.
+    pub fn send_at(&mut self, priority: Priority, link: LinkId, topic: Topic, bytes: Bytes) {
+        let (lane, carriage) = (self.lane, Carriage::Reliable);
+        self.actions.push(Action::Message { link, lane, topic, bytes, carriage, priority });
     }
 
     /// Sends a message to the same lane of a neighbour.
@@ -103,7 +167,8 @@ impl Outbox {
 
     /// The same, by any carriage.
     pub fn send_by(&mut self, carriage: Carriage, link: LinkId, topic: Topic, bytes: Bytes) {
-        self.actions.push(Action::Message { link, lane: self.lane, topic, bytes, carriage });
+        let (lane, priority) = (self.lane, Priority::of(topic));
+        self.actions.push(Action::Message { link, lane, topic, bytes, carriage, priority });
     }
 
     /// When a timer that has just fired does so again, on the mesh's beat. The clocks drift, so it may have been a little early.

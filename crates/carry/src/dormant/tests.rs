@@ -24,7 +24,7 @@ fn outbox() -> Outbox {
 /// What has been sent over a link: each a signal, or none for a parcel.
 fn sent(out: &Outbox, to: LinkId) -> Vec<Option<Signal>> {
     let signal = |action: &Action| match action {
-        Action::Frames { link, frames } if *link == to => Some(Signal::parse(&frames[0])),
+        Action::Frames { link, frames, .. } if *link == to => Some(Signal::parse(&frames[0])),
         _ => None,
     };
     out.actions.iter().filter_map(signal).collect()

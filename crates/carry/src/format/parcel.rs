@@ -161,7 +161,7 @@ impl Rejoiner {
     /// Takes the runs with a preview out of `actions`, and puts their packets with their manifest when that comes.
     pub fn rejoin(&mut self, actions: &mut Vec<Action>) {
         actions.retain_mut(|action| {
-            let Action::Frames { link, frames } = action else { return true };
+            let Action::Frames { link, frames, .. } = action else { return true };
             let Some(head) = frames.first().and_then(|frame| Head::parse(frame)) else { return true };
             let parcel = (head.serial, *link);
             match Part::of(head) {

@@ -325,7 +325,7 @@ impl Net {
         let mut inputs = Vec::new();
         for action in node.out.actions.drain(..) {
             match action {
-                Action::Frames { link, frames } => {
+                Action::Frames { link, frames, .. } => {
                     assert!(
                         frames.iter().all(|frame| frame.len() <= self.plan.mesh.links[&link].max_frame())
                     );

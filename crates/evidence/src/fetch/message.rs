@@ -69,13 +69,7 @@ impl Message {
     pub fn send(&self, link: LinkId, lane: Lane, out: &mut Outbox) -> usize {
         let bytes = encode(self);
         let len = bytes.len();
-        out.actions.push(Action::Message {
-            link,
-            lane,
-            topic: Topic::Evidence,
-            bytes,
-            carriage: Default::default(),
-        });
+        out.actions.push(Action::message(link, lane, Topic::Evidence, bytes));
         len
     }
 }

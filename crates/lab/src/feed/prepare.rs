@@ -97,6 +97,6 @@ impl Studio {
 
 fn frames(out: &mut Outbox) -> Vec<(LinkId, Vec<Bytes>)> {
     let frames =
-        |action| if let Action::Frames { link, frames } = action { Some((link, frames)) } else { None };
+        |action| if let Action::Frames { link, frames, .. } = action { Some((link, frames)) } else { None };
     out.actions.drain(..).filter_map(frames).collect()
 }

@@ -18,13 +18,7 @@ pub fn accuse(relay: &Relay, accused: &str, parcel: &Parcel, rewrite: &Rewrite, 
     let neighbours = relay.me.mesh.neighbours(relay.me.node);
     if let Some(message) = false_proof(relay, accused, parcel, rewrite) {
         let bytes = encode(&message);
-        let send = |link| Action::Message {
-            link,
-            lane: Lane::Mesh,
-            topic: Topic::Gossip,
-            bytes: bytes.clone(),
-            carriage: Default::default(),
-        };
+        let send = |link| Action::message(link, Lane::Mesh, Topic::Gossip, bytes.clone());
         out.io.actions.extend(neighbours.iter().map(|neighbour| send(neighbour.link)));
     }
     out.notes.push((Lane::Mesh, Note::Told(Event::Named { relay: accused.to_owned(), proof: None })));

@@ -280,7 +280,7 @@ fn targets(liar: &Liar, slice: &Range<u8>, n: usize) -> Range<u8> {
 fn emissions(relay: &Relay, actions: &[Action]) -> BTreeMap<u32, Vec<Outgoing>> {
     let mut emissions = BTreeMap::<_, Vec<_>>::new();
     for (action, sent) in actions.iter().enumerate() {
-        if let Action::Frames { link, frames } = sent
+        if let Action::Frames { link, frames, .. } = sent
             && relay.up.contains(link)
             && let Some(parcel) = Parcel::parse(frames)
         {

@@ -23,7 +23,7 @@ pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
             Action::Message { link, topic: Topic::Repair, bytes, .. } if is_lied_to(relay, *link) => {
                 *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
             }
-            Action::Frames { link, frames } if is_lied_to(relay, *link) => {
+            Action::Frames { link, frames, .. } if is_lied_to(relay, *link) => {
                 if let Some(Joined { serial, bytes }) = join(frames)
                     && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
                     && let Some(link) = relay.me.mesh.links.get(link)

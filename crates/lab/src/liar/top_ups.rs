@@ -23,7 +23,7 @@ impl TopUps {
     pub fn keep(&mut self, relay: &Relay, out: &Outbox) {
         self.0.sweep(out.now);
         for action in &out.actions {
-            if let Action::Frames { link, frames } = action
+            if let Action::Frames { link, frames, .. } = action
                 && let Some(timing) = timing(relay, *link)
             {
                 self.0.keep(*link, timing, frames, out.now);

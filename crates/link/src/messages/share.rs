@@ -69,7 +69,12 @@ mod tests {
         let gate = Arc::new(Gate::new(&Terms::new(&mesh, NodeId(0), LinkId(0)).unwrap()));
         let (mut share, start) = (Share::new(gate.clone()), Instant::now());
         share.measure(start);
-        gate.offer(Time(0), Lane::Mesh, vec![vec![0; 1_000].into(); 100]);
+        gate.offer(
+            Time(0),
+            Lane::Mesh,
+            rankcast_wire::flow::Priority::Feed,
+            vec![vec![0; 1_000].into(); 100],
+        );
         share.measure(start + Duration::from_secs(1));
         assert_eq!([share.of(1e9), share.of(5e4)], [1e4, 5e3]);
         share.measure(start + Duration::from_secs(2));

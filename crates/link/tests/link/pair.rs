@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_link::{Channel, Event, Keyring, Kind, Link, Terms, runs};
 use rankcast_topology::{LinkId, Sample, StreamId};
-use rankcast_wire::{Lane, Time, Topic, earliest};
+use rankcast_wire::{Lane, Time, Topic, earliest, flow::Priority};
 
 pub const LANE: Lane = Lane::Stream(StreamId(0));
 /// The end that dials comes first.
@@ -221,7 +221,9 @@ impl Pair {
     }
 
     pub fn offer(&mut self, from: usize, lane: Lane, frames: Vec<Bytes>) {
-        if let Some(frames) = self.ends[from].link.gate().offer(self.now, lane, frames) {
+        let is_repair = frames.first().is_some_and(|frame| rankcast_wire::is_repair(frame));
+        let priority = if is_repair { Priority::Backlog } else { Priority::Feed };
+        if let Some(frames) = self.ends[from].link.gate().offer(self.now, lane, priority, frames) {
             self.ends[from].seal(lane, &frames);
         }
     }

@@ -604,7 +604,7 @@ impl World {
                 }
             }
             // Frames wait out a stall too, but keep no order with each other or with messages.
-            Action::Frames { link, frames } => {
+            Action::Frames { link, frames, .. } => {
                 self.frames += frames.len();
                 for frame in frames {
                     for to in self.hearers(host, link) {

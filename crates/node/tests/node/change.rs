@@ -148,16 +148,7 @@ fn a_move_to_an_address_that_cannot_be_used_can_be_undone() {
     r.adopt(&site.mesh);
     let (topic, bytes) = (Topic::Gossip, encode(&MeshMessage::Topology(site.mesh.signed().clone())));
     eventually("the next version", || {
-        r.act(
-            Lane::Mesh,
-            [Action::Message {
-                link,
-                lane: Lane::Mesh,
-                topic,
-                bytes: bytes.clone(),
-                carriage: Default::default(),
-            }],
-        );
+        r.act(Lane::Mesh, [Action::message(link, Lane::Mesh, topic, bytes.clone())]);
         x.seen(Lane::Mesh, |seen| seen.messages.contains(&(topic, bytes.clone())))
     });
 }
@@ -174,8 +165,7 @@ fn a_former_link_carries_only_hello_and_topologies() {
         site.next_version(edit);
         r.adopt(&site.mesh);
         let topology = (Topic::Gossip, encode(&MeshMessage::Topology(site.mesh.signed().clone())));
-        let send =
-            |lane, (topic, bytes)| Action::Message { link, lane, topic, bytes, carriage: Default::default() };
+        let send = |lane, (topic, bytes)| Action::message(link, lane, topic, bytes);
         eventually("a topology", || {
             x.act(STREAM, [send(STREAM, topology.clone())]);
             let others = [(Topic::Gossip, "other".into()), (Topic::Head, topology.1.clone())];

@@ -202,16 +202,7 @@ impl Puppet {
     pub fn reaches(&self, other: &Puppet, lane: Lane, link: LinkId) {
         other.seen(lane, |seen| seen.messages.clear());
         eventually("a message", || {
-            self.act(
-                lane,
-                [Action::Message {
-                    link,
-                    lane,
-                    topic: Topic::Head,
-                    bytes: "hello".into(),
-                    carriage: Default::default(),
-                }],
-            );
+            self.act(lane, [Action::message(link, lane, Topic::Head, "hello".into())]);
             other.seen(lane, |seen| seen.messages.contains(&(Topic::Head, "hello".into())))
         });
     }

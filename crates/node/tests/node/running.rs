@@ -28,7 +28,7 @@ fn frames_and_messages_reach_their_lanes_with_any_number_of_threads() {
         x.reaches(&r, STREAM, link);
         let frames: Vec<Bytes> =
             (0..60).map(|i| vec![i; if i < 50 { 1450 } else { i.into() }].into()).collect();
-        r.act(STREAM, [Action::Frames { link, frames: frames.clone() }]);
+        r.act(STREAM, [Action::frames(link, frames.clone())]);
         x.wait(STREAM, "every frame", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
     }
 }
@@ -39,7 +39,7 @@ fn a_relay_under_n_minus_one_gets_every_frame() {
     let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 3)), site.link("r--x"));
     x.reaches(&r, STREAM, link);
     let frames: Vec<Bytes> = (0..60).map(|i| vec![i; 1450].into()).collect();
-    x.act(STREAM, [Action::Frames { link, frames: frames.clone() }]);
+    x.act(STREAM, [Action::frames(link, frames.clone())]);
     r.wait(STREAM, "every frame", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
 }
 
@@ -52,7 +52,7 @@ fn parallel_links_keep_apart() {
     let [r, x] = ["r", "x"].map(|name| site.start(name, 1));
     for link in [site.link("r--x"), site.link("microwave")] {
         r.reaches(&x, STREAM, link);
-        r.act(STREAM, [Action::Frames { link, frames: vec![link.0.to_string().into()] }]);
+        r.act(STREAM, [Action::frames(link, vec![link.0.to_string().into()])]);
         x.wait(STREAM, "the frame", |seen| seen.frames.contains(&(link, link.0.to_string().into())));
     }
 }
@@ -124,7 +124,7 @@ fn a_shaper_sees_everything_and_a_narrow_path_raises_an_alarm() {
     let (r, x, link) =
         (Puppet::start(site.folder("r"), Narrow::hooks()), site.start("x", 1), site.link("r--x"));
     r.reaches(&x, STREAM, link);
-    r.act(STREAM, [1_450, 100].map(|len| Action::Frames { link, frames: vec![vec![0; len].into()] }));
+    r.act(STREAM, [1_450, 100].map(|len| Action::frames(link, vec![vec![0; len].into()])));
     x.wait(STREAM, "the small frame alone", |seen| {
         seen.frames.iter().map(|(_, frame)| frame.len()).eq([100])
     });
@@ -262,10 +262,10 @@ fn a_heavy_streams_worker_can_stall_for_longer_than_its_socket_lasts() {
     let (early, late) = frames.split_at(11_960);
     let stalled = stall(&x);
     for frames in early.chunks(184) {
-        r.act(STREAM, [Action::Frames { link, frames: frames.to_vec() }]);
+        r.act(STREAM, [Action::frames(link, frames.to_vec())]);
         eventually("an empty socket", || has_been_read(site.address("x")));
     }
-    r.act(STREAM, [Action::Frames { link, frames: late.to_vec() }]);
+    r.act(STREAM, [Action::frames(link, late.to_vec())]);
     drop(stalled);
     x.wait(STREAM, "every frame, in order", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
 }
@@ -281,8 +281,7 @@ fn own_drops_are_counted(counter: Counter, overwhelm: impl Fn(&Puppet, &dyn Fn(u
         });
         let (x, r, link) = (site.start("x", threads), site.start("r", 1), site.link("r--x"));
         r.reaches(&x, STREAM, link);
-        let send =
-            |frames| r.act(STREAM, [Action::Frames { link, frames: vec![vec![0; 1_400].into(); frames] }]);
+        let send = |frames| r.act(STREAM, [Action::frames(link, vec![vec![0; 1_400].into(); frames])]);
         overwhelm(&x, &send);
         let until = now() + Duration::from_millis(600);
         eventually("the count", || {
@@ -326,7 +325,7 @@ fn links_work_over_ipv6_where_the_machine_has_it() {
     let site = Site::with(|sample| sample.draft.links.last_mut().unwrap().addresses = addresses);
     let ([r, y], link) = (["r", "y"].map(|name| site.start(name, 1)), site.link("r--y"));
     r.reaches(&y, STREAM, link);
-    r.act(STREAM, [Action::Frames { link, frames: vec![vec![0; 1_430].into(); 45] }]);
+    r.act(STREAM, [Action::frames(link, vec![vec![0; 1_430].into(); 45])]);
     y.wait(STREAM, "every frame", |seen| seen.frames.len() == 45);
 }
 

@@ -427,7 +427,7 @@ impl World {
     fn act(&mut self, node: NodeId, action: Action) {
         match action {
             Action::Message { link, topic, bytes, .. } => self.send(node, link, topic, bytes),
-            Action::Frames { link, mut frames } => {
+            Action::Frames { link, mut frames, .. } => {
                 self.framed += 1;
                 frames.retain(|_| !self.rng.random_bool(self.frame_loss));
                 join(&frames)

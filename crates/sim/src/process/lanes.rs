@@ -67,7 +67,7 @@ impl Machine {
 
     fn check_size(&self, action: &Action) {
         match action {
-            Action::Frames { link, frames } => {
+            Action::Frames { link, frames, .. } => {
                 let room = self.mesh.links.get(link).map_or(usize::MAX, |link| link.max_frame());
                 assert!(frames.iter().all(|frame| frame.len() <= room), "a frame is too long for its link");
             }

@@ -92,13 +92,12 @@ fn parting(
         for action in &mut out.io.actions[before..] {
             let (link, bytes) = match action {
                 Action::Message { link, topic: Topic::Repair, bytes, .. } => (*link, Some(bytes.clone())),
-                Action::Frames { link, frames } => (*link, join(frames).map(|joined| joined.bytes)),
+                Action::Frames { link, frames, .. } => (*link, join(frames).map(|joined| joined.bytes)),
                 _ => continue,
             };
             let first = |seq| sent.insert((link, seq)) || always;
             if let Some(bytes) = bytes.and_then(|bytes| in_parts(&bytes, &name, part, first)) {
-                *action =
-                    Action::Message { link, lane, topic: Topic::Repair, bytes, carriage: Default::default() };
+                *action = Action::message(link, lane, Topic::Repair, bytes);
             }
         }
     })

@@ -169,13 +169,7 @@ fn replaying(kind: LieKind) -> Rig {
                     }
                 }
                 &Input::Link { link, up: true } => {
-                    let send = |bytes| Action::Message {
-                        link,
-                        lane,
-                        topic: Topic::Gossip,
-                        bytes,
-                        carriage: Default::default(),
-                    };
+                    let send = |bytes| Action::message(link, lane, Topic::Gossip, bytes);
                     out.io.actions.extend(heard.iter().cloned().map(send));
                 }
                 _ => {}

@@ -383,7 +383,12 @@ mod tests {
         [control.path.near.hold, control.path.far.hold] = [Duration::from_secs(2); 2];
         control.resize(LEAST);
         control.share.measure(start);
-        gate.offer(Time(0), Lane::Mesh, vec![vec![0; 1_000].into(); 1_000]);
+        gate.offer(
+            Time(0),
+            Lane::Mesh,
+            rankcast_wire::flow::Priority::Feed,
+            vec![vec![0; 1_000].into(); 1_000],
+        );
         control.share.measure(start + Duration::from_secs(1));
         assert!(control.window() >= 2 * 100_000, "{}", control.window());
     }
