@@ -9,6 +9,9 @@ use crate::{Time, Topic};
 /// A link holds so much repair. The rest waits with the lane, where it takes no memory and can still be withdrawn (F3).
 pub const HOLD: Duration = Duration::from_millis(50);
 
+/// A link stays [urged](crate::Outbox::urge) for this long.
+pub const URGE: Duration = Duration::from_secs(1);
+
 /// How much a neighbour needs some bytes, the most urgent first. A link sends by this, and by nothing that they hold (F2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
@@ -75,6 +78,14 @@ pub trait Gauge: Debug + Send + Sync {
 
     /// Its room for a priority, beyond so many bytes that are `coming` from the lane's outbox.
     fn room(&self, now: Time, priority: Priority, coming: usize) -> Room;
+
+    /// See [`crate::Outbox::urge`].
+    fn urge(&self, _until: Time) {}
+
+    /// The latest time that any lane has urged it for.
+    fn urged_until(&self) -> Time {
+        Time(0)
+    }
 }
 
 /// A link that never changes, and has sent all that it was given before. It stands in for a real one in tests.

@@ -10,7 +10,7 @@ use crate::{
     Carriage, Counter, Counters, Entropy, Event, Lane, Phase, Time, Topic,
     api::Reply,
     disk, encode,
-    flow::{Gauge, Path, Priority, Room},
+    flow::{Gauge, Path, Priority, Room, URGE},
 };
 
 /// Something that the runtime or the simulator does for a state machine.
@@ -137,6 +137,16 @@ impl Outbox {
         self.gauges
             .get(&link)
             .map_or(Room::Now(usize::MAX), |gauge| gauge.room(self.now, priority, coming.sum()))
+    }
+
+    /// Tells every lane that an old backlog waits for room on a link, as one stream's feed can starve another's backlog (F11).
+    pub fn urge(&self, link: LinkId) {
+        self.gauges.get(&link).inspect(|gauge| gauge.urge(self.now + URGE));
+    }
+
+    /// Whether any lane has done so within [`URGE`].
+    pub fn is_urged(&self, link: LinkId) -> bool {
+        self.gauges.get(&link).is_some_and(|gauge| self.now < gauge.urged_until())
     }
 
     /// Sends frames of the live feed.
