@@ -9,11 +9,14 @@ use rankcast_topology::{
 };
 use serde::de::value::{Error, StrDeserializer};
 
-use crate::{Columns, Listed, Row, Table, fold, table::names};
+use crate::{
+    Columns, Listed, Row, Table, fold,
+    table::{names, whole_number},
+};
 
 pub const COLUMNS: Columns = Columns {
     required: &["name", "role"],
-    optional: &["address", "site", "groups", "stream", "key", "store_mb"],
+    optional: &["address", "site", "groups", "stream", "key", "store_mb", "cores", "nic_mbit", "memory_mb"],
 };
 
 pub fn import<'a>(
@@ -57,7 +60,10 @@ fn update(node: &mut Node, row: Row<'_>) -> Result<(), FileError> {
     row.update("address", address, |address| node.address = address)?;
     row.update("site", |cell| Ok(cell.to_owned()), |site| node.site = site)?;
     row.update("groups", |cell| Ok(names(cell)), |groups| node.groups = groups.unwrap_or_default())?;
-    row.update("store_mb", crate::table::whole_number, |mb| node.store_mb = mb)?;
+    row.update("store_mb", whole_number, |mb| node.store_mb = mb)?;
+    row.update("cores", whole_number, |cores| node.cores = cores)?;
+    row.update("nic_mbit", whole_number, |mbit| node.nic_mbit = mbit)?;
+    row.update("memory_mb", whole_number, |mb| node.memory_mb = mb)?;
     // Sources and keepers need this column, so a receiver's empty cell says nothing.
     if let Some(cell) = row.filled("stream").filter(|_| node.role == Role::Receiver) {
         node.takes = (fold(cell) != "all").then(|| names(cell));

@@ -159,3 +159,12 @@ fn a_whole_number_may_be_written_as_an_export_does() {
     assert_eq!(["1200", "1200.0", "1.200E+03"].map(store), [Some(1200); 3]);
     assert_eq!(["1200.5", "64.000", "-64"].map(store), [None; 3]);
 }
+
+#[test]
+fn a_table_can_declare_a_nodes_machine() {
+    let declared = ["cores", "NIC Mbit", "memory_mb"].map(|column| {
+        let draft = import(&NODES.replace("groups", column).replace("west", "200"), LINKS).unwrap();
+        draft.nodes.last().map(|node| [node.cores, node.nic_mbit, node.memory_mb]).unwrap()
+    });
+    assert_eq!(declared, [[Some(200), None, None], [None, Some(200), None], [None, None, Some(200)]]);
+}

@@ -20,6 +20,8 @@ use crate::{
 
 /// The port of a node's links on loopback. Parallel links count up from it.
 pub const PORT: u16 = 7400;
+/// The first of real nodes' ports, and how many there are. They lie above most services', and below the system's own.
+const OWN_PORTS: (u16, usize) = (20_000, 10_000);
 /// Where no link is capped, a source may send this much faster than its load, to clear a backlog.
 const HEADROOM: f64 = 1.5;
 
@@ -52,6 +54,14 @@ impl Deployment {
         Self::new(scenario, |node, parallel| (loopback(block, node + 1), PORT + parallel).into())
     }
 
+    /// The same, with a port for each node too. The kernel finds a socket by its port first, so with one port for all,
+    /// each datagram to a dead node would have it look through the sockets of all others.
+    pub fn on_own_ports(scenario: &Scenario, block: u8) -> Result<Self, Mistake> {
+        Self::new(scenario, |node, parallel| {
+            (loopback(block, node + 1), OWN_PORTS.0 + (node % OWN_PORTS.1) as u16 + parallel).into()
+        })
+    }
+
     /// `address` is given a node's place in the scenario, and how many earlier links join the same
     /// two nodes.
     pub fn new(
@@ -76,6 +86,9 @@ impl Deployment {
                 position: node.position,
                 takes: node.takes.clone(),
                 store_mb: node.store_mb,
+                cores: node.resources.cores,
+                nic_mbit: node.resources.nic_mbit,
+                memory_mb: node.resources.memory_mb,
                 ..draft::Node::new(
                     &node.name,
                     node.role,

@@ -97,7 +97,8 @@ fn takes_feeds(mesh: &Mesh, node: NodeId) -> bool {
 /// Deals a node's lanes and links out to so many `threads`, or to as many as its declared load needs.
 pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement {
     let role = mesh.nodes[&node].role;
-    let cores = available_parallelism().map_or(1, usize::from);
+    let declared = mesh.resources(node).cores.map(|cores| cores as usize);
+    let cores = declared.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
     let threads = threads.map_or_else(|| default_threads(mesh, node, cores), |n| n.get().into());
     // Streams in use are dealt first, and worker 0 gets one last.
     let mut order: Vec<u8> = (0..=u8::MAX).collect();

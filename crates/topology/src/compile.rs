@@ -102,6 +102,8 @@ impl Draft {
         })?;
         topology.extensions.histories =
             histories.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect();
+        topology.extensions.resources = nodes.entries(&self.nodes, NodeId, crate::Resources::compile)?;
+        topology.extensions.resources.retain(|_, declared| *declared != crate::Resources::default());
         let metered = links.entries(&self.links, LinkId, |link| Ok(link.metered))?;
         topology.extensions.metered = metered.into_iter().filter_map(|(id, is)| is.then_some(id)).collect();
         let is_node = |name: &str| nodes.find(name).is_ok();
@@ -215,7 +217,7 @@ impl Draft {
     }
 }
 
-fn within(name: &str, value: f64, low: f64, high: f64) -> Result<f64, String> {
+pub(crate) fn within(name: &str, value: f64, low: f64, high: f64) -> Result<f64, String> {
     match (low..=high).contains(&value) {
         true => Ok(value),
         false => Err(format!("{name} is {value}, and must be from {low} to {high}")),

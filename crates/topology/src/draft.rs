@@ -123,6 +123,10 @@ pub struct Node {
     pub store_mb: Option<u32>,
     /// The most disk that a monitor fills with its history of batches.
     pub history_mb: Option<u32>,
+    /// See [`crate::Resources`].
+    pub cores: Option<u32>,
+    pub nic_mbit: Option<u32>,
+    pub memory_mb: Option<u32>,
 }
 
 /// A `[[link]]` table. See [`crate::Link`].
@@ -263,6 +267,9 @@ impl Node {
             drained: false,
             store_mb: None,
             history_mb: None,
+            cores: None,
+            nic_mbit: None,
+            memory_mb: None,
         }
     }
 }

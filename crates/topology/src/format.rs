@@ -77,6 +77,9 @@ pub struct Extensions {
     /// The links that are `metered`.
     #[serde(skip_serializing_if = "is_default")]
     pub metered: BTreeSet<LinkId>,
+    /// From format 7: the nodes that give `cores`, `nic_mbit` or `memory_mb`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub resources: BTreeMap<NodeId, crate::Resources>,
     /// Who replaces a writer that has failed.
     #[serde(skip_serializing_if = "is_default")]
     pub failover: Failover,

@@ -19,6 +19,7 @@ mod keys;
 mod lineage;
 mod model;
 mod moves;
+mod resources;
 mod rewiring;
 mod rivals;
 #[cfg(feature = "sample")]
@@ -49,6 +50,7 @@ pub use model::{
     Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
     Stream, Topology, USUAL_WITHIN_MS,
 };
+pub use resources::Resources;
 pub use rewiring::{KnownLinks, Wiring};
 pub use rivals::{Office, RivalKeys};
 #[cfg(feature = "sample")]

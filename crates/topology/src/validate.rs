@@ -77,6 +77,11 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
         Place::Key("format"),
         "this version says what only `format = 5` can: raise that once every node runs release 0.5.0"
     );
+    require!(
+        topology.format >= Format::Seven || topology.extensions.resources.is_empty(),
+        Place::Key("format"),
+        "`cores`, `nic_mbit` and `memory_mb` need `format = 7`: raise that once every node runs release 0.7.0"
+    );
     let readers: usize = topology.extensions.sealing.keys().map(|&id| topology.receivers(id).count()).sum();
     require!(
         readers <= crate::sealing::MAX_READERS,

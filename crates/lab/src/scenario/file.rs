@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{PlanKind, Role, draft::Capacity, text};
+use rankcast_topology::{PlanKind, Resources, Role, draft::Capacity, text};
 use rankcast_wire::MAX_BATCH_BYTES;
 use serde::Deserialize;
 
@@ -50,6 +50,7 @@ pub struct File {
     pub links: ConditionKeys,
     pub keeper_links: ConditionKeys,
     pub traffic: TrafficKeys,
+    pub roles: BTreeMap<Role, MachineKeys>,
     pub node: Vec<NodeTable>,
     pub link: Vec<LinkTable>,
     pub stream: Vec<StreamTable>,
@@ -85,8 +86,31 @@ pub struct NodeTable {
     pub takes: Option<Vec<String>>,
     pub cpu_share: Option<f64>,
     pub store_mb: Option<u32>,
+    pub cores: Option<u32>,
+    pub nic_mbit: Option<u32>,
+    pub memory_mb: Option<u32>,
     #[serde(default)]
     pub slow_readers: Vec<SlowReaderTable>,
+}
+
+/// What every node of one role declares, unless its own table says otherwise.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MachineKeys {
+    pub cores: Option<u32>,
+    pub nic_mbit: Option<u32>,
+    pub memory_mb: Option<u32>,
+}
+
+impl MachineKeys {
+    /// What a node declares itself, and these keys for the rest.
+    pub fn under(self, own: Resources) -> Resources {
+        Resources {
+            cores: own.cores.or(self.cores),
+            nic_mbit: own.nic_mbit.or(self.nic_mbit),
+            memory_mb: own.memory_mb.or(self.memory_mb),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -1,7 +1,7 @@
 //! A scenario's nodes, links and streams: generated, listed, and added where the file leaves them out.
 
 use rankcast_plan::generate::{Counts, generate};
-use rankcast_topology::{Role, draft::Mistake};
+use rankcast_topology::{Resources, Role, draft::Mistake};
 
 use super::{
     Conditions, LinkSpec, NodeSpec, Scenario, StreamSpec, Traffic,
@@ -50,6 +50,9 @@ pub fn build(file: &File, scenario: &mut Scenario) -> Result<(), Mistake> {
         let takes =
             node.takes.as_ref().map(|takes| takes.iter().map(|name| scenario.find_stream(name)).collect());
         scenario.nodes[first_node + entry].takes = takes.transpose().map_err(blame("node", entry))?;
+    }
+    for node in &mut scenario.nodes {
+        node.resources = file.roles.get(&node.role).copied().unwrap_or_default().under(node.resources);
     }
     Ok(())
 }
@@ -110,6 +113,7 @@ impl Builder<'_> {
             position: table.position,
             cpu_share: table.cpu_share.map(cpu_share).transpose()?,
             store_mb: table.store_mb,
+            resources: Resources { cores: table.cores, nic_mbit: table.nic_mbit, memory_mb: table.memory_mb },
             slow_readers: slow_readers.collect::<Result<_, _>>()?,
             ..NodeSpec::new(&table.name, table.role)
         });

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use rankcast_topology::{PlanKind, Role};
+use rankcast_topology::{PlanKind, Resources, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{Hosts, Liar};
@@ -103,6 +103,9 @@ pub struct NodeSpec {
     /// The size of its store, if not the default.
     #[serde(default)]
     pub store_mb: Option<u32>,
+    /// What it declares of its machine.
+    #[serde(default)]
+    pub resources: Resources,
     /// A receiver's subscribers beside its prompt one. They are its readers 1, 2 and so on.
     #[serde(default)]
     pub slow_readers: Vec<SlowReader>,
@@ -129,8 +132,8 @@ impl SlowReader {
 impl NodeSpec {
     /// A node with nothing but a name and a role.
     pub fn new(name: &str, role: Role) -> Self {
-        let (site, position, takes, cpu_share, store_mb, slow_readers) = Default::default();
-        Self { name: name.into(), role, site, position, takes, cpu_share, store_mb, slow_readers }
+        let (site, position, takes, cpu_share, store_mb, resources, slow_readers) = Default::default();
+        Self { name: name.into(), role, site, position, takes, cpu_share, store_mb, resources, slow_readers }
     }
 
     /// A receiver's readers, by number. Reader 0 is the prompt one.

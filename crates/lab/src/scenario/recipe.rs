@@ -166,6 +166,7 @@ fn in_file(mistake: Mistake, scenario: &Scenario, file: &File) -> Mistake {
     let key = match mistake.key {
         "retention_s" => "retention",
         "link" if entry.is_none() => "links",
+        "node" if entry.is_none() && !file.roles.is_empty() => "roles",
         key => key,
     };
     Mistake { key, entry, ..mistake }

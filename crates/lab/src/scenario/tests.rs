@@ -158,3 +158,14 @@ fn hosts_keep_a_region_together_and_a_log_apart() {
     let hosts = read(&format!("{sited}hosts = {{ count = 9 }}")).unwrap().hosts.unwrap().of;
     assert!(hosts["hub"] == hosts["sub"] && hosts["north"] != hosts["north-keeper1"], "{hosts:?}");
 }
+
+#[test]
+fn a_role_declares_the_machines_of_nodes_that_do_not_themselves() {
+    let own = CHAIN.replace(r#"role = "relay""#, r#"role = "relay", cores = 4"#);
+    let roles = "[roles]\nrelay = { cores = 12, nic_mbit = 1000 }\nkeeper = { memory_mb = 200 }";
+    let scenario = read(&format!("{own}{roles}")).unwrap();
+    let of = |role| scenario.with_role(role).map(|node| node.resources).next().unwrap();
+    assert_eq!((of(Role::Relay).cores, of(Role::Relay).nic_mbit), (Some(4), Some(1000)));
+    assert_eq!([Role::Keeper, Role::Source].map(|role| of(role).memory_mb), [Some(200), None]);
+    assert!(read(&format!("{CHAIN}roles.keeper.cores = 0")).unwrap_err().contains("cores is 0"));
+}

@@ -29,7 +29,8 @@ const PREAMBLE: &str = "\
 pub struct Args {
     /// A new or empty folder
     folder: PathBuf,
-    /// A table of nodes to make, with the columns name, role, address, site, groups, stream, key and store_mb
+    /// A table of nodes to make, with the columns name, role, address, site, groups, stream, key, store_mb, cores,
+    /// nic_mbit and memory_mb
     #[arg(long, value_name = "CSV", requires = "links")]
     #[arg(conflicts_with_all = ["streams", "relays", "receivers", "address"])]
     nodes: Option<PathBuf>,

@@ -75,6 +75,8 @@ fn settings(topology: &Topology) -> Fields {
 
 fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
     let takes = node.takes.as_ref().map(|takes| list(takes.iter().map(|&id| topology.stream_name(id))));
+    let resources = topology.resources(id);
+    let declared = |value: Option<u32>| value.map_or("none".into(), |value| value.to_string());
     vec![
         ("role", serde_json::json!(node.role).to_string()),
         ("key", node.key.to_string()),
@@ -85,6 +87,9 @@ fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
         ("drained", node.drained.to_string()),
         ("history_mb", topology.extensions.histories.get(&id).map_or("default".into(), u32::to_string)),
         ("store_mb", (topology.store_bytes(id) / 1_000_000).to_string()),
+        ("cores", declared(resources.cores)),
+        ("nic_mbit", declared(resources.nic_mbit)),
+        ("memory_mb", declared(resources.memory_mb)),
     ]
 }
 
