@@ -61,7 +61,7 @@ impl Site {
             None => {
                 let (block, claim) = claim_block()?;
                 let nodes = scenario.nodes.iter().map(|node| node.name.clone()).collect();
-                (nodes, Deployment::on_loopback(scenario, block)?, Some(claim), id.to_string())
+                (nodes, Deployment::on_own_ports(scenario, block)?, Some(claim), id.to_string())
             }
         };
         let work = options.work_dir.clone().unwrap_or_else(env::temp_dir);
