@@ -32,8 +32,6 @@ use std::process::ExitCode;
 
 use tracing_subscriber::filter::Targets;
 
-pub use self::subscribe::sharing::Stderr;
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write a small working deployment: keys, a signed topology and a folder for each node
@@ -48,9 +46,6 @@ pub enum Command {
     Publish(publish::Args),
     /// Write the batches of streams to standard output or to files, or give them to a command
     Subscribe(subscribe::Args),
-    /// Save a subscriber's position as the rest of its output is read
-    #[command(hide = true)]
-    WatchOutput(subscribe::watcher::Args),
     /// Send and receive files that are larger than a batch
     #[command(subcommand)]
     File(file::Args),
@@ -122,7 +117,6 @@ impl Command {
             Self::Doctor(args) => doctor::run(args)?,
             Self::Publish(args) => publish::run(args)?,
             Self::Subscribe(args) => subscribe::run(args)?,
-            Self::WatchOutput(args) => subscribe::watcher::run(args)?,
             Self::File(args) => file::run(args)?,
             Self::Gateway(args) => gateway::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,

@@ -1,14 +1,10 @@
 //! Expected failures. `journal/what-no-consumer-can-know.md` says why each stays.
 
-use std::{
-    fs,
-    io::Read,
-    os::{fd::OwnedFd, unix::net::UnixStream},
-};
+use std::fs;
 
 use crate::{
     consumers::{CONSUME, acted, await_position, running, spawn},
-    grid::{Running, eventually},
+    grid::eventually,
 };
 
 #[test]
@@ -45,33 +41,6 @@ fn a_command_runs_once_though_its_consumer_is_killed_before_it_ends() {
     fs::remove_file(grid.path("held")).unwrap();
     grid.ok(&format!("{CONSUME} --count 1"));
     assert_eq!(acted(&grid), "a b", "known bug: the batch in hand runs twice");
-}
-
-const ONE: &str = "subscribe receiver-1 --from oldest --position at --count 1";
-
-#[test]
-#[should_panic(expected = "known bug: a pipe's reader loses what it has read")]
-fn a_batch_comes_again_if_a_pipes_reader_crashed_with_it() {
-    let grid = running();
-    grid.publish("a b");
-    let mut subscriber = grid.spawn(ONE);
-    subscriber.0.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-    subscriber.wait();
-    assert_eq!(grid.ok(ONE), "a", "known bug: a pipe's reader loses what it has read");
-}
-
-#[test]
-#[should_panic(expected = "known bug: it waits for its parent")]
-fn a_subscriber_with_a_position_ends_though_its_parent_reads_a_socket_only_afterwards() {
-    let grid = running();
-    grid.publish("a");
-    let (_ours, its) = UnixStream::pair().unwrap();
-    let notices = fs::File::create(grid.path("notices")).unwrap();
-    let mut subscriber =
-        Running(grid.command(ONE).stdout(OwnedFd::from(its)).stderr(notices).spawn().unwrap());
-    let mut has_ended = || subscriber.0.try_wait().unwrap().is_some();
-    eventually("its end or its warning", || has_ended() || grid.read("notices").contains("ends only once"));
-    assert!(has_ended(), "known bug: it waits for its parent");
 }
 
 #[test]

@@ -104,7 +104,7 @@ fn subscribe_neither_joins_commands_nor_cuts_up_a_file() {
 fn a_subscriber_that_crashes_at_once_skips_nothing() {
     let grid = Grid::running();
     grid.publish("a b");
-    let mut subscribe = grid.spawn("subscribe receiver-1 --from oldest --position at --format lines");
+    let mut subscribe = grid.spawn("subscribe receiver-1 --from oldest --position at --exec cat;echo");
     subscribe.prints("a");
     drop(subscribe);
     assert!(grid.read("at").contains("/north/"));

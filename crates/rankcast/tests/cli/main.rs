@@ -39,7 +39,6 @@ mod revoking;
 mod rings;
 mod sealed;
 mod setup;
-mod shared_files;
 mod signals;
 mod silence;
 mod slips;

@@ -31,7 +31,13 @@ fn next_three(grid: &Grid, subscribe: &str) -> Vec<String> {
     let brief = |line: &str| {
         let event: Value = serde_json::from_str(line).unwrap();
         match event["event"].as_str().unwrap() {
-            "gap" => Some(format!("gap from {}", event["first"])),
+            "gap" => {
+                assert_eq!(
+                    event["position"].as_str().unwrap().parse::<Position>().unwrap().next,
+                    event["next"]
+                );
+                Some(format!("gap from {}", event["first"]))
+            }
             "batch" => Some(format!("request {}", event["request"])),
             _ => None,
         }

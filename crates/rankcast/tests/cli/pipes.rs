@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::grid::{Grid, noise};
+use crate::grid::{Grid, Running, eventually, noise};
 
 #[test]
 fn bytes_cross_the_mesh_exactly() {
@@ -32,13 +32,14 @@ fn both_ends_resume_with_no_repeat_and_no_skip() {
 
     let subscribe = "subscribe receiver-1 --position place --from oldest --format lines";
     assert_eq!(grid.ok(&format!("{subscribe} --count 1")), "a\n");
-    let mut follower = grid.spawn(subscribe);
-    follower.prints("d");
+    let out = fs::File::create(grid.path("out")).unwrap();
+    let mut follower = Running(grid.command(subscribe).stdout(out).spawn().unwrap());
+    eventually("the rest", || grid.read("out") == "b\nc\nd\n");
     grid.fails(subscribe, "another subscriber uses");
     grid.kill("receiver-1");
     grid.publish("e");
     grid.start("receiver-1");
-    follower.prints("e");
+    eventually("the next", || grid.read("out") == "b\nc\nd\ne\n");
     follower.signal(Signal::TERM);
     assert!(follower.wait().success());
 

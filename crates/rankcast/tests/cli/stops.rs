@@ -3,8 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{BufRead, BufReader, Read, Write},
-    net::{TcpListener, TcpStream},
+    io::{Read, Write},
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
     time::Duration,
@@ -13,13 +12,13 @@ use std::{
 use rankcast_client::Position;
 use rustix::{
     io::{ioctl_fionbio, ioctl_fionread},
-    net::{AddressFamily, SocketFlags, SocketType, socketpair},
     process::Signal,
 };
 
 use crate::grid::{Grid, Running, eventually};
 
 const SUBSCRIBE: &str = "subscribe receiver-1 --from oldest --position at";
+const PLAIN: &str = "subscribe receiver-1 --from oldest";
 
 /// Publishes numbered lines of this size, and returns them.
 fn publish(grid: &Grid, count: usize, size: usize) -> String {
@@ -186,163 +185,29 @@ fn a_position_that_cannot_be_looked_up_does_not_pass_for_none() {
     grid.fails(&format!("{SUBSCRIBE} --count 1"), "cannot read at");
 }
 
-#[test]
-fn a_reader_that_goes_is_given_what_it_had_not_read() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 300, 999);
-    for signal in [None, Some(Signal::INT)] {
-        _ = std::fs::remove_file(grid.path("at"));
-        let mut subscribe = grid.spawn(SUBSCRIBE);
-        let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 100 * 1000]);
-        pipe.read_exact(&mut read).unwrap();
-        eventually("more in the pipe", || ioctl_fionread(&pipe).unwrap() > 0);
-        signal.into_iter().for_each(|signal| subscribe.signal(signal));
-        drop(pipe);
-        subscribe.wait();
-        assert!(String::from_utf8(read).unwrap() + &rest(&grid, &sent) == sent, "{signal:?}");
-    }
-}
-
-#[test]
-fn the_reader_of_a_socket_that_goes_is_given_what_it_had_not_read() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 300, 999);
-    for (lines, signal) in [(100, None), (100, Some(Signal::INT)), (300, Some(Signal::INT))] {
-        _ = std::fs::remove_file(grid.path("at"));
-        let ((mut near, far), mut read) = (UnixStream::pair().unwrap(), vec![0; lines * 1000]);
-        let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(OwnedFd::from(far)).spawn().unwrap());
-        near.read_exact(&mut read).unwrap();
-        eventually("more in the socket", || lines == 300 || ioctl_fionread(&near).unwrap() > 0);
-        drop(near);
-        signal.into_iter().for_each(|signal| subscribe.signal(signal));
-        subscribe.wait();
-        let saved = grid.read("at").parse::<Position>().unwrap().next as usize - 1;
-        // What was read last may be repeated, unless that was all.
-        assert!(saved == lines || (saved < lines && lines < 300), "{saved} of {lines}");
-        assert!(lines == 300 || rest(&grid, &sent) == sent[saved * 1000..]);
-    }
-}
-
-/// How many batches count as read, when the reader of a Unix socket of this type takes one, and leaves more.
-fn saved_after_one_packet(kind: SocketType) -> u64 {
-    let grid = Grid::running();
-    let (near, far) = socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
-    let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(far).spawn().unwrap());
-    grid.publish("first\n");
-    eventually("the first", || ioctl_fionread(&near).unwrap() > 0);
-    assert_eq!(rustix::io::read(&near, &mut [0; 100]), Ok(6));
-    grid.publish("second\n");
-    eventually("more in the socket", || ioctl_fionread(&near).unwrap() > 0);
-    drop(near);
-    subscribe.signal(Signal::INT);
-    subscribe.wait();
-    grid.read("at").parse::<Position>().unwrap().next - 1
-}
-
-#[test]
-fn packets_that_a_reader_leaves_in_a_socket_are_not_skipped() {
-    assert!(saved_after_one_packet(SocketType::SEQPACKET) <= 1);
-}
-
-#[test]
-fn a_position_is_refused_on_a_socket_that_does_not_show_what_has_been_read() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 10, 9);
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let tcp = || OwnedFd::from(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
-    let (_near, datagrams) =
-        socketpair(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None).unwrap();
-    for socket in [tcp(), datagrams] {
-        let run = grid.command(SUBSCRIBE).stdout(socket).output().unwrap();
-        assert_eq!(run.status.code(), Some(1));
-        assert!(
-            String::from_utf8(run.stderr).unwrap().contains("use --consumer") && !grid.path("at").exists()
-        );
-    }
-    let read = || std::io::read_to_string(listener.accept().unwrap().0).unwrap();
-    assert_eq!(read(), "");
-    assert!(
-        grid.command("subscribe receiver-1 --from oldest --count 10")
-            .stdout(tcp())
-            .status()
-            .unwrap()
-            .success()
-    );
-    assert_eq!(read(), sent);
-}
-
 /// A pipe and a Unix socket, each as its reader's end and its writer's.
 fn pipe_and_socket() -> [(File, OwnedFd); 2] {
     let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
     [(OwnedFd::from(pipe.0).into(), pipe.1.into()), (OwnedFd::from(socket.0).into(), socket.1.into())]
 }
 
-/// Starts a run from the oldest batch, and signals it once it has filled its output.
-fn signalled_when_full(grid: &Grid, near: &File, far: OwnedFd) -> Running {
-    _ = std::fs::remove_file(grid.path("at"));
-    let subscribe = Running(grid.command(SUBSCRIBE).stdout(far).stderr(Stdio::piped()).spawn().unwrap());
-    eventually("a full output", || ioctl_fionread(near).unwrap() > 48_001);
-    // Time to fill it.
-    std::thread::sleep(Duration::from_millis(500));
-    subscribe.signal(Signal::TERM);
-    subscribe
-}
-
 #[test]
-fn a_signal_on_a_full_output_cuts_no_batch_short_and_repeats_none_that_its_reader_then_takes() {
+fn a_signal_on_a_full_output_cuts_no_batch_short() {
     let grid = Grid::running();
     let sent = publish(&grid, 40, 48_000);
-    for (near, far) in pipe_and_socket() {
-        let mut subscribe = signalled_when_full(&grid, &near, far);
-        let read = std::io::read_to_string(near).unwrap();
-        assert!(subscribe.wait().success());
-        assert!(read + &rest(&grid, &sent) == sent);
+    for is_read_at_once in [true, false] {
+        for (near, far) in pipe_and_socket() {
+            let mut subscribe = Running(grid.command(PLAIN).stdout(far).spawn().unwrap());
+            eventually("a full output", || ioctl_fionread(&near).unwrap() > 48_001);
+            // Time to fill it.
+            std::thread::sleep(Duration::from_millis(500));
+            subscribe.signal(Signal::TERM);
+            assert!(is_read_at_once || subscribe.wait().success());
+            let read = std::io::read_to_string(near).unwrap();
+            assert!(subscribe.wait().success());
+            assert!(read.ends_with('\n') && sent.starts_with(&read));
+        }
     }
-}
-
-#[test]
-fn what_lies_unread_at_the_end_is_whole_and_comes_again_with_a_notice() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 40, 48_000);
-    for (near, far) in pipe_and_socket() {
-        let mut subscribe = signalled_when_full(&grid, &near, far);
-        assert!(subscribe.wait().success());
-        assert!(
-            std::io::read_to_string(subscribe.0.stderr.take().unwrap()).unwrap().contains("repeats the rest")
-        );
-        let unread = std::io::read_to_string(near).unwrap();
-        assert!(unread.ends_with('\n') && sent.starts_with(&unread));
-        assert!(rest(&grid, &sent) == sent);
-    }
-}
-
-#[test]
-fn the_last_batches_of_a_count_are_not_skipped_if_their_reader_goes_without_them() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 10, 9);
-    let mut subscribe = grid.spawn(&format!("{SUBSCRIBE} --count 10"));
-    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 10]);
-    pipe.read_exact(&mut read).unwrap();
-    eventually("the others", || ioctl_fionread(&pipe).unwrap() == 90);
-    drop(pipe);
-    subscribe.wait();
-    assert_eq!(String::from_utf8(read).unwrap() + &rest(&grid, &sent), sent);
-}
-
-#[test]
-fn the_end_of_a_count_waits_for_a_slow_reader_and_repeats_nothing_to_it() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 4, 9);
-    let mut command = grid.command(&format!("{SUBSCRIBE} --count 3"));
-    let mut subscribe = Running(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
-    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 10]);
-    let mut notices = BufReader::new(subscribe.0.stderr.take().unwrap()).lines();
-    notices.find(|line| line.as_ref().unwrap().contains("read"));
-    pipe.read_exact(&mut read).unwrap();
-    eventually("a save", || grid.read("at").trim().ends_with("/2"));
-    pipe.read_to_end(&mut read).unwrap();
-    assert!(subscribe.wait().success());
-    assert_eq!(String::from_utf8(read).unwrap() + &rest(&grid, &sent), sent);
 }
 
 #[test]
@@ -365,7 +230,7 @@ fn a_full_pipe_that_does_not_block_is_waited_for() {
     let sent = publish(&grid, 40, 48_000);
     let (near, far) = std::io::pipe().unwrap();
     ioctl_fionbio(&far, true).unwrap();
-    let command = format!("{SUBSCRIBE} --count 40");
+    let command = format!("{PLAIN} --count 40");
     let mut subscribe = Running(grid.command(&command).stdout(far).spawn().unwrap());
     eventually("a full pipe", || ioctl_fionread(&near).unwrap() > 48_001);
     assert!(std::io::read_to_string(near).unwrap() == sent);
@@ -499,7 +364,7 @@ fn a_position_from_now_holds_the_history_of_the_batch_before() {
     let grid = Grid::running();
     grid.publish("a");
     grid.ok(&format!("{SUBSCRIBE} --count 1"));
-    let _waiting = grid.spawn("subscribe receiver-1 --from now --position now");
+    let _waiting = grid.spawn("subscribe receiver-1 --from now --position now --exec true");
     eventually("a position", || grid.path("now").exists());
     assert_eq!(grid.read("now"), grid.read("at"));
 }
@@ -510,9 +375,11 @@ fn a_notice_that_cannot_be_written_is_an_error_that_leaves_the_position_true() {
     let sent = publish(&grid, 3, 1);
     grid.ok(&format!("{SUBSCRIBE} --format lines --count 1"));
     let full = File::options().write(true).open("/dev/full").unwrap();
-    let run = grid.command(&format!("{SUBSCRIBE} --format lines")).stderr(full).output().unwrap();
-    assert_eq!(run.status.code(), Some(1));
-    let written = format!("1\n{}", String::from_utf8(run.stdout).unwrap());
+    let out = File::create(grid.path("out")).unwrap();
+    let status =
+        grid.command(&format!("{SUBSCRIBE} --format lines")).stdout(out).stderr(full).status().unwrap();
+    assert_eq!(status.code(), Some(1));
+    let written = format!("1\n{}", grid.read("out"));
     assert_eq!(written + &rest(&grid, &sent), sent);
 }
 
@@ -523,7 +390,9 @@ fn a_disk_that_stalls_holds_back_no_state() {
     rustix::fs::mkfifoat(rustix::fs::CWD, grid.path(".at.new"), rustix::fs::Mode::RWXU).unwrap();
     grid.publish("a");
     let mut command = grid.command("subscribe receiver-1 --from oldest --position at");
-    let _subscriber = Running(command.stderr(File::create(grid.path("notices")).unwrap()).spawn().unwrap());
+    let _subscriber = Running(
+        command.stdout(Stdio::null()).stderr(File::create(grid.path("notices")).unwrap()).spawn().unwrap(),
+    );
     eventually("it to begin", || grid.read("notices").contains("begins at"));
     grid.delivers("receiver-1", "a");
     grid.kill("receiver-1");

@@ -2,13 +2,14 @@
 
 import os
 import re
-import signal
 import stat
 import time
 import tomllib
 from pathlib import Path
 
-from grid import LOG, PATIENCE_S, RANKCAST, eventually, known_bug, read_only, sh, within
+from grid import LOG, PATIENCE_S, RANKCAST, eventually, read_only, sh, within
+
+CAT = ("--exec", "cat")
 
 
 def segments(grid, keeper):
@@ -125,12 +126,12 @@ def test_a_position_is_saved_on_a_disk_that_has_filled(grid):
     for word in ("first", "second", "third"):
         grid.publish(word)
     subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--position")
-    assert grid.run(*subscribe, "at").stdout == "first"
+    assert grid.run(*subscribe, "at", *CAT).stdout == "first"
     # The position takes the only page of its disk.
     script = 'mkdir small && mount -t tmpfs -o nr_blocks=1 none small && cp at small && "$@"; cp small/at at'
     full = ["unshare", "--mount", "sh", "-c", script, "sh"]
-    assert grid.run(*subscribe, "small/at", under=full).stdout == "second"
-    assert grid.run(*subscribe, "at").stdout == "third"
+    assert grid.run(*subscribe, "small/at", *CAT, under=full).stdout == "second"
+    assert grid.run(*subscribe, "at", *CAT).stdout == "third"
 
 
 def compiled(grid, source):
@@ -176,23 +177,6 @@ def test_a_position_is_saved_though_the_folder_has_been_taken_away(grid):
     process.terminate()
     assert process.wait() == 0
     assert (grid / "at").read_text().endswith("/2\n")
-
-
-def test_a_subscriber_that_wakes_at_a_shared_file_ends_no_half_line(grid):
-    grid.init()
-    grid.start()
-    grid.publish("pause")
-    subscribe = ("subscribe", "receiver-1", "--from=oldest", "--position=at", "--format=lines", "--count=1")
-    paused = os.environ | {"LD_PRELOAD": str(compiled(grid, "pause_a_write.c"))}
-    with (grid / "out").open("ab", buffering=0) as out:
-        process = grid.process([RANKCAST, *subscribe], env=paused, stdout=out)
-        eventually("its pause", lambda: "(stopped)" in Path(f"/proc/{process.pid}/status").read_text())
-        # Another has passed over its turn, and was killed in a write.
-        out.write(b"half")
-    process.send_signal(signal.SIGCONT)
-    assert process.wait() == 0
-    with known_bug("its line is joined to the half"):
-        assert (grid / "out").read_text() == "pause\n"
 
 
 def test_two_subscribers_leave_each_others_drafts_alone(grid):
@@ -254,7 +238,7 @@ def test_no_position_is_saved_past_output_that_failed_to_reach_its_disk(grid):
     failing = ["sh", "-c", f"LD_PRELOAD='{shim}' exec \"$@\" > out", "sh"]
     assert "Input/output error" in grid.run(*subscribe, under=["timeout", "60", *failing]).stderr
     grid.publish("second")
-    assert grid.ok(*subscribe, "--count", "1") == "first"
+    assert grid.ok(*subscribe, "--count", "1", *CAT) == "first"
 
 
 def test_a_run_that_inherits_its_output_after_a_full_disk_leaves_no_hole(grid):

@@ -16,7 +16,7 @@ def test_a_position_is_refused_on_a_terminal(grid: Grid) -> None:
     for end in (ends := pty.openpty()):
         grid.stack.callback(os.close, end)
     process = grid.process([RANKCAST, *SUBSCRIBE, "--position", "at"], stdout=ends[1], stderr=subprocess.PIPE)
-    assert b"use --consumer" in process.communicate()[1]
+    assert b"--position needs --exec" in process.communicate()[1]
     assert process.returncode == 1 and not (grid / "at").exists()
 
 

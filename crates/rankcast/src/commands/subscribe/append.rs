@@ -2,26 +2,32 @@
 //!
 //! While a run lasts, a note beside its position names the file and a length at which it was whole. The position is
 //! never past that length, so whatever is cut off beyond it comes again.
+//!
+//! The file has one subscriber. A lock keeps others out while that runs, and an extended attribute does so from a crash
+//! until its repair.
 
 use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::{FileExt, MetadataExt},
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{FlockOperation, XattrFlags, fcntl_lock, fgetxattr, fremovexattr, fsetxattr};
 
-use super::{
-    format::Format,
-    sharing::{Sharing, cut_if_settled},
-};
+use super::format::Format;
 
 /// The first line of a note.
 const NOTE_BYTES: u64 = 69;
-/// Names the last subscriber to join the file or keep others out. Any other's repair would cut off what that has written.
+/// Names the subscriber that writes the file, until that has ended with the file whole.
 const WRITER: &str = "user.rankcast.writer";
+/// No line of any format is as long.
+const MAX_LINE_BYTES: u64 = 1 << 17;
+/// Another program's write grows the file page by page, and must not pass for half a batch.
+const TO_SETTLE: Duration = Duration::from_millis(200);
 
 pub struct Note {
     file: File,
@@ -29,41 +35,32 @@ pub struct Note {
     boot: String,
     /// Whether the disk shows that the output has a batch of several lines.
     has_long_batches: AtomicBool,
-    /// A repair of such a batch goes back to the noted length, which must be past what other subscribers wrote.
-    shared_up_to: AtomicU64,
-    pub sharing: &'static Sharing,
+    /// The output, opened for reading. Closing it would release this process's lock on the output.
+    reader: Option<File>,
 }
 
 impl Note {
-    pub fn new(file: File) -> Self {
-        let (boot, sharing) = (boot_id(), Sharing::of_output());
-        Self { file, boot, has_long_batches: false.into(), shared_up_to: 0.into(), sharing }
-    }
-
-    /// Begins a run, with the output whole.
-    pub fn begin(&self, file: &File, format: Format) -> Result<()> {
-        self.sharing.join(file, has_lines(format), || {
-            if self.is_signed(file)?.unwrap_or(true) {
-                self.repair(file)?;
-            }
-            if self.sign(file)? {
-                file.sync_all()?;
-            }
-            self.file.set_len(NOTE_BYTES)?;
-            self.write(file, format, file.metadata()?.len())
-        })
-    }
-
-    /// Whether this is the subscriber that the file names, if it names any.
-    fn is_signed(&self, file: &File) -> io::Result<Option<bool>> {
-        let (own, mut name) = (identity(&self.file)?, [0; NOTE_BYTES as usize]);
-        Ok(fgetxattr(file, WRITER, &mut name).ok().map(|len| name[..len] == *own.as_bytes()))
-    }
-
-    /// Makes the file name this subscriber. Returns whether that has changed it.
-    fn sign(&self, file: &File) -> io::Result<bool> {
-        Ok(self.is_signed(file)? != Some(true)
-            && fsetxattr(file, WRITER, identity(&self.file)?.as_bytes(), XattrFlags::empty()).is_ok())
+    /// Begins a run, with the note in a position's `lock`, and with the output `file` whole and its own.
+    pub fn begin(lock: File, file: &File, format: Format) -> Result<Self> {
+        let reader = File::open("/proc/self/fd/1").ok();
+        let note = Self { file: lock, boot: boot_id(), has_long_batches: false.into(), reader };
+        fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).context(
+            "another subscriber with a position writes to this file; give each its own, or use --out",
+        )?;
+        let (own, mut name) = (identity(&note.file)?, [0; NOTE_BYTES as usize]);
+        let is_anothers = fgetxattr(file, WRITER, &mut name).is_ok_and(|len| name[..len] != *own.as_bytes());
+        ensure!(
+            !is_anothers || file.metadata()?.len() == 0,
+            "a subscriber with another position has written to this file, and may have left half a batch there; \
+             give each its own file, or move this one aside"
+        );
+        note.repair(file)?;
+        if fsetxattr(file, WRITER, own.as_bytes(), XattrFlags::empty()).is_ok() {
+            file.sync_all()?;
+        }
+        note.file.set_len(NOTE_BYTES)?;
+        note.write(file, format, file.metadata()?.len())?;
+        Ok(note)
     }
 
     /// Cuts off what a run that crashed left of its last batch. Only lines show where a batch ends, and can lie among
@@ -78,21 +75,28 @@ impl Note {
                 Some(_) if words.next().is_some_and(|boot| boot != self.boot) => Ok(noted),
                 _ if unit != Some("lines") => Ok(noted),
                 Some((start, end)) if (noted..len).contains(&start) && len < end => Ok(start),
-                _ => self.sharing.end_of_lines(noted, len),
+                _ => self.end_of_lines(noted, len),
             };
             let whole = whole.context("cannot read the output to see if a crash cut it short; use --out")?;
-            cut_if_settled(file, whole, len)?;
+            thread::sleep(if whole < len { TO_SETTLE } else { Duration::ZERO });
+            if whole < len && file.metadata()?.len() == len {
+                cut(file, whole)?;
+                tracing::warn!("cut off {} bytes that a crash left at the output's end", len - whole);
+            }
         }
         Ok(())
     }
 
+    /// Where the last whole line ends, of those between `noted` and `len`.
+    fn end_of_lines(&self, noted: u64, len: u64) -> io::Result<u64> {
+        let start = noted.max(len.saturating_sub(MAX_LINE_BYTES));
+        let mut tail = vec![0; (len - start) as usize];
+        self.reader.as_ref().ok_or(io::ErrorKind::PermissionDenied)?.read_exact_at(&mut tail, start)?;
+        Ok(tail.iter().rposition(|&byte| byte == b'\n').map_or(noted, |at| start + at as u64 + 1))
+    }
+
     /// It has one size, so that a full disk takes it too.
     pub fn write(&self, file: &File, format: Format, whole: u64) -> Result<()> {
-        if file.metadata()?.len() < self.shared_up_to.load(SeqCst) {
-            // The file has been rotated.
-            self.shared_up_to.store(0, SeqCst);
-        }
-        let whole = whole.max(self.shared_up_to.load(SeqCst));
         let unit = if has_lines(format) { "lines" } else { "bytes" };
         self.file.write_all_at(format!("{}{unit} {whole:20}\n", identity(file)?).as_bytes(), 0)?;
         Ok(self.file.sync_all()?)
@@ -104,15 +108,6 @@ impl Note {
             return Ok(());
         }
         let start = file.metadata()?.len();
-        if self.sharing.reserve(file)? {
-            // Linux reports a failed write once to each opening, and a save must hear of it too.
-            self.sharing.reader()?.sync_data()?;
-            self.shared_up_to.store(start, SeqCst);
-            self.write(file, Format::Lines, start)?;
-            if self.sign(file)? {
-                self.sharing.reader()?.sync_all()?;
-            }
-        }
         let line = format!("{start:20} {:20} {}\n", start + bytes.len() as u64, self.boot);
         self.file.write_all_at(line.as_bytes(), NOTE_BYTES)?;
         if self.has_long_batches.swap(true, SeqCst) { Ok(()) } else { Ok(self.file.sync_all()?) }
@@ -120,7 +115,7 @@ impl Note {
 
     /// Says that the run has ended with its output whole.
     pub fn clear(&self, file: &File) -> io::Result<()> {
-        self.sharing.leave(file)?;
+        _ = fremovexattr(file, WRITER);
         self.file.write_all_at(&[super::run_lock::ENDED], 0)
     }
 }
@@ -132,7 +127,7 @@ pub fn take_back(mut file: &File, bytes: u64) -> io::Result<u64> {
 }
 
 /// The next run may inherit the offset, so that moves too.
-pub fn cut(mut file: &File, len: u64) -> io::Result<u64> {
+fn cut(mut file: &File, len: u64) -> io::Result<u64> {
     file.set_len(len).and_then(|()| file.seek(SeekFrom::End(0)))
 }
 

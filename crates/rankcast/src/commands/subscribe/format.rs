@@ -82,7 +82,7 @@ pub fn notice(kind: &Kind) -> String {
     }
 }
 
-fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Value {
+fn to_json(Record { event: Event { stream, kind }, as_of, after, .. }: &Record) -> Value {
     let base64 = |bytes: &[u8]| (!bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
     let mut object = match kind {
         Kind::Begin(position) => json!({"event": "begin", "position": position.to_string()}),
@@ -99,21 +99,19 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
             "payload": base64(&batch.payload),
             "header": base64(&batch.header),
         }),
-        Kind::Gap { seqs, cause, notice } => json!({
-                    "event": "gap",
-                    "first": seqs.start,
-                    "next": seqs.end,
-                    "cause": match cause {
-                        GapCause::Expired => "expired",
-                        GapCause::LogRestarted => "log_restarted",
-                        GapCause::Diverged => "diverged",
-        GapCause::Ambiguous => "ambiguous",
-                        GapCause::Unvouched => "unvouched",
-                    },
-                    "notice": base64(notice),
-                }),
+        Kind::Gap { seqs, cause, notice } => {
+            let cause = match cause {
+                GapCause::Expired => "expired",
+                GapCause::LogRestarted => "log_restarted",
+                GapCause::Diverged => "diverged",
+                GapCause::Ambiguous => "ambiguous",
+                GapCause::Unvouched => "unvouched",
+            };
+            json!({"event": "gap", "first": seqs.start, "next": seqs.end, "cause": cause, "notice": base64(notice)})
+        }
         Kind::State(state) => json!({"event": "state", "state": format!("{state:?}").to_lowercase()}),
     };
     object["stream"] = json!(stream);
+    after.iter().for_each(|after| object["position"] = json!(after.to_string()));
     object
 }

@@ -1,7 +1,6 @@
 //! `rankcast subscribe`
 
 mod additions;
-mod ancestors;
 mod append;
 mod exec;
 mod folder;
@@ -10,11 +9,8 @@ mod position_file;
 mod pump;
 mod repeats;
 mod run_lock;
-pub mod sharing;
 mod sink;
-mod socket;
 mod stdout;
-pub mod watcher;
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
@@ -23,7 +19,6 @@ use rankcast_client::{Client, Endpoint, Position, Start, Subscriber, proto::Desc
 
 use self::{
     additions::Additions,
-    append::Note,
     exec::Exec,
     folder::Folder,
     format::Format,
@@ -55,7 +50,7 @@ pub struct Args {
     // Off by default, as only you can name it. Turn it on wherever batches are acted on. See journal/consumers.md.
     #[arg(long, value_name = "NAME", conflicts_with = "position")]
     consumer: Option<String>,
-    /// Resume from the positions in this file, and keep them there
+    /// Resume from the positions in this file, and keep them there. Needs --exec, --out or a file as standard output
     // On, a run goes on where the last one stopped. Off by default, as it needs a file of its own, so without
     // it `--from` must be given. Turn it on wherever a restart must not repeat or skip a batch. See
     // journal/bugs/03-subscribe-repeats-and-drops.md.
@@ -176,9 +171,7 @@ fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> 
         (Some(script), ..) => Arc::new(Exec { script: script.clone() }),
         (_, Some(folder), consumer) => Arc::new(Folder::new(folder, file.is_some() || consumer.is_some())?),
         (.., Some(_)) => bail!("--consumer needs --exec CMD or --out FOLDER, to acknowledge batches"),
-        _ => {
-            Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note::new)).transpose()?)?)
-        }
+        _ => Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone()).transpose()?)?),
     })
 }
 

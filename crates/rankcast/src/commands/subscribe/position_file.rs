@@ -28,15 +28,6 @@ pub struct PositionFile {
 impl PositionFile {
     /// A file that does not exist yet holds no positions.
     pub fn open(path: &Path) -> Result<Self> {
-        Self::open_with(path, run_lock::take)
-    }
-
-    /// For a process that has inherited the lock.
-    pub fn inherit(path: &Path) -> Result<Self> {
-        Self::open_with(path, |_| Ok(false))
-    }
-
-    fn open_with(path: &Path, take: impl FnOnce(&File) -> io::Result<bool>) -> Result<Self> {
         // A save replaces the file, and must not replace a link to it.
         let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
         let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
@@ -48,8 +39,8 @@ impl PositionFile {
             .truncate(false)
             .open(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
-        let may_repeat =
-            take(&lock).with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
+        let may_repeat = run_lock::take(&lock)
+            .with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
         let exists = path.try_exists().with_context(|| format!("cannot read {name}"))?;
         let text = if exists { text::read(path)?.text } else { String::new() };

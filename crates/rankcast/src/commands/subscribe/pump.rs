@@ -18,19 +18,12 @@ use super::{
     repeats::Repeats,
     run_lock,
     sink::{self, Record, Shared, Sink},
-    watcher,
 };
 
 /// A crash repeats at most this much of the output.
-pub const SAVE_INTERVAL: Duration = Duration::from_millis(200);
+const SAVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
 const LAST_BATCHES: u64 = 64;
-/// How long a reader has for the rest after a signal, which it may have had too.
-pub const TO_READ: Duration = Duration::from_secs(2);
-/// A reader that takes nothing for this long may be waiting for the exit.
-const TO_LEAVE: Duration = Duration::from_secs(1);
-/// When to say why the command has not ended.
-const TO_HINT: Duration = Duration::from_secs(5);
 /// A receiver that was away has the latest topology, and this run has seen that, so long after it hears a source.
 pub const TO_CATCH_UP: Duration = Duration::from_secs(3);
 
@@ -95,54 +88,20 @@ impl<'a> Pump<'a> {
             return end.and(self.subscriber.close().await.context("the next start may repeat batches"));
         }
         join(&mut self.saving).await?;
-        self.linger().await.and(end)
+        self.finish().await.and(end)
     }
 
-    /// Saves the last position, once any reader has taken the rest.
-    async fn linger(&mut self) -> Result<()> {
-        let (mut hint, mut stopped) = (Some(Instant::now() + TO_HINT), None);
-        let mut leave = Some(Instant::now() + TO_LEAVE);
-        while self.file.is_some() && self.sink.is_awaiting_reader(SAVE_INTERVAL)? {
-            if self.shared.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
-                tracing::warn!("the output has not all been read, so the next start repeats the rest");
-                break;
-            } else if hint.take_if(|hint| *hint <= Instant::now()).is_some() {
-                tracing::warn!("with --position, this command ends only once its output has all been read");
-            }
-            self.save()?;
-            join(&mut self.saving).await?;
-            if leave.take_if(|due| *due <= Instant::now()).is_some()
-                && !self.shared.is_stopped()
-                && self.leave_to_a_watcher().is_some()
-            {
-                return Ok(());
-            }
-        }
+    /// Saves the last position, and says for the next run how this one ended.
+    async fn finish(&mut self) -> Result<()> {
         self.save()?;
         join(&mut self.saving).await?;
         if let Some(file) = self.file.as_ref().filter(|file| self.records > 0 || !file.may_repeat) {
             // A command that failed may have acted.
-            let has_failed =
-                self.shared.acknowledged.load(SeqCst) < self.records && !self.sink.has_lost_reader();
+            let has_failed = self.shared.acknowledged.load(SeqCst) < self.records;
             run_lock::set(&file.lock, if has_failed { run_lock::WRITING } else { run_lock::ENDED });
-            if self.sink.has_lost_reader() && self.shared.acknowledged.load(SeqCst) > 0 {
-                let positions = Vec::from_iter(file.positions.values().map(Position::to_string)).join(", ");
-                tracing::warn!(
-                    "the reader has gone. It had read all before {positions}, which will not come again"
-                );
-            }
         }
         self.repeats.iter().filter(|_| self.file.is_some() && self.ahead.is_empty()).for_each(Repeats::end);
         Ok(())
-    }
-
-    fn leave_to_a_watcher(&self) -> Option<()> {
-        let (ends, read) = (self.sink.unread_ends()?, self.shared.acknowledged.load(SeqCst));
-        let ahead = self
-            .ahead
-            .iter()
-            .map_while(|(records, it)| Some((*ends.get((records - read - 1) as usize)?, it)));
-        watcher::spawn(self.file.as_ref()?, *ends.last()?, ahead).ok()
     }
 
     async fn follow(&mut self, mut additions: Option<Additions>) -> Result<()> {
@@ -206,7 +165,8 @@ impl<'a> Pump<'a> {
             self.heard.get_or_insert_with(Instant::now);
         }
         let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
-        let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_));
+        let moves = matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_))
+            && (is_kept || self.args.format == Format::Json);
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
         let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
         let (as_of, mut fresh_until) = (self.subscriber.as_of(), None);
@@ -225,18 +185,17 @@ impl<'a> Pump<'a> {
         }
         if is_wanted || self.args.format == Format::Json {
             let replier = self.subscriber.consumer().filter(|_| self.args.reply).cloned();
-            let record = Record { event, as_of, fresh_until, replier };
+            let record = Record { event, as_of, after: after.clone(), fresh_until, replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
         } else if !matches!(event.kind, Kind::Passed(_)) {
             sink::tell(&event)?;
         }
-        self.ahead.extend(after.map(|position| (self.records, position)));
+        self.ahead.extend(after.filter(|_| is_kept).map(|position| (self.records, position)));
         Ok(())
     }
 
     fn advance(&mut self) -> Result<()> {
-        self.sink.acknowledge_read(&self.shared)?;
         let acknowledged = self.shared.acknowledged.load(SeqCst);
         while let Some((_, position)) = self.ahead.pop_front_if(|(records, _)| *records <= acknowledged) {
             self.subscriber.consumer().map(|consumer| consumer.ack(&position)).transpose()?;

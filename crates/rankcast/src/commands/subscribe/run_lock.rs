@@ -6,25 +6,11 @@ use std::{fs::File, io, os::unix::fs::FileExt};
 pub const ENDED: u8 = b'-';
 /// The output may have had batches beyond the saved position.
 pub const WRITING: u8 = b'+';
-/// A [watcher](super::watcher) holds the lock until the output has been read.
-pub const WATCHING: u8 = b'=';
-/// The watcher has saved the position, and is about to exit.
-pub const WATCHED: u8 = b'~';
 
-/// Fails if another run holds the lock, and waits for a watcher. Returns whether the last run may have written more than
-/// it saved.
+/// Fails if another run holds the lock. Returns whether the last run may have written more than it saved.
 pub fn take(lock: &File) -> io::Result<bool> {
-    if let Err(cause) = lock.try_lock() {
-        match state(lock) {
-            WATCHING => tracing::warn!("this run begins once the last one's output has all been read"),
-            WATCHED => {}
-            _ => return Err(cause.into()),
-        }
-        lock.lock()?;
-    }
-    let has_ended = matches!(state(lock), ENDED | WATCHED);
-    set(lock, if has_ended { ENDED } else { WRITING });
-    Ok(!has_ended)
+    lock.try_lock()?;
+    Ok(state(lock) != ENDED)
 }
 
 pub fn begin_writing(lock: &File) {
@@ -34,9 +20,10 @@ pub fn begin_writing(lock: &File) {
     }
 }
 
-/// A failure costs only that warning.
+/// It leaves a note alone. A failure costs only the warning of repeats.
 pub fn set(lock: &File, new: u8) {
-    if matches!(state(lock), old @ (ENDED | WRITING | WATCHING | WATCHED) if old != new) {
+    let old = state(lock);
+    if old != new && !matches!(old, b' ' | b'0'..=b'9') {
         _ = lock.write_all_at(&[new], 0);
     }
 }

@@ -10,14 +10,16 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rankcast_client::{Consumer, Event, Kind};
+use rankcast_client::{Consumer, Event, Kind, Position};
 
-use super::{format, sharing::Stderr};
+use super::format;
 
 /// A batch, or under `--format json` any event, and when its age held.
 pub struct Record {
     pub event: Event,
     pub as_of: Duration,
+    /// Where its stream resumes after it, if it moves that.
+    pub after: Option<Position>,
     /// When it turns stale on the same clock, unless stale batches are wanted too.
     pub fresh_until: Option<Duration>,
     /// Who answers it, if anyone.
@@ -33,7 +35,7 @@ impl Record {
 
 /// Tells of an event that is not written. Nobody need be reading, but a gap or a silence must not pass untold otherwise.
 pub fn tell(Event { stream, kind }: &Event) -> Result<()> {
-    match Stderr.write_all(format!("{stream}: {}\n", format::notice(kind)).as_bytes()) {
+    match anstream::stderr().write_all(format!("{stream}: {}\n", format::notice(kind)).as_bytes()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         told => told.context("cannot write to standard error"),
     }
@@ -44,32 +46,12 @@ pub trait Sink: Send + Sync {
     /// Whether a group of this size must be written before more is taken. What waits goes on ageing.
     fn is_full(&self, records: usize, bytes: usize) -> bool;
 
-    /// Writes records in order, up to a failure or a stop.
+    /// Writes records in order, up to a failure or a stop, and acknowledges those that it has written.
     fn write(&self, records: &[Record], shared: &Shared) -> Result<()>;
-
-    /// Acknowledges the records that a reader has taken since they were written.
-    fn acknowledge_read(&self, _: &Shared) -> Result<()> {
-        Ok(())
-    }
 
     /// Makes acknowledged records outlast a power cut, if they do not yet.
     fn sync(&self) -> Result<()> {
         Ok(())
-    }
-
-    /// Whether a reader that is still there has records left to take, after so long a wait.
-    fn is_awaiting_reader(&self, _: Duration) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether the output had a reader, which has gone.
-    fn has_lost_reader(&self) -> bool {
-        false
-    }
-
-    /// If the reader may be waiting for this process to exit: where each unacknowledged record ends in the output.
-    fn unread_ends(&self) -> Option<Vec<u64>> {
-        None
     }
 }
 

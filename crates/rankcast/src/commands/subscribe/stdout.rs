@@ -1,31 +1,34 @@
-//! Standard output, fed no faster than it is read. A record is acknowledged by being read, or by lying in a file.
+//! Standard output, fed no faster than it is read. A position can rest on it only if it is a file, as nothing shows what
+//! the reader of a pipe, a socket or a terminal has done with a record.
 //!
 //! What lies in a pipe goes on ageing, and no state can overtake it. So a pipe is given about a tenth
 //! of a second of its reader's work, and must have run dry before the next event is taken. A Unix socket counts as a pipe.
 
 use std::{
-    collections::VecDeque,
     fs::{File, FileType},
-    io::{self, IsTerminal, Write},
-    os::{fd::AsFd, unix::fs::FileTypeExt},
-    sync::{
-        Mutex,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
+    io::{self, Write},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::{FileTypeExt, MetadataExt},
     },
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use rankcast_client::clock;
-use rustix::{event::PollFlags, pipe};
+use rustix::{
+    event::PollFlags,
+    net::{AddressFamily, sockopt},
+    pipe,
+};
+use uapi::c;
 
 use super::{
-    ancestors,
     append::{self, Note},
     format::Format,
     sink::{self, Record, Shared, Sink},
-    socket::Socket,
 };
 use crate::blocking::{Blocking, events};
 
@@ -40,11 +43,15 @@ const PIPE_BYTES: usize = 512 << 10;
 /// A pipe takes so much whole or not at all, so records are written in runs of this size, and larger ones alone.
 const RUN_BYTES: usize = 4096;
 
+const NO_ACKNOWLEDGEMENT: &str = "--position needs --exec CMD, --out FOLDER or a file as standard output, since a program that \
+    reads a pipe, a socket or a terminal can crash with batches that it has read. Or give it --format json, have it store \
+    each line's `position` with its effects, and resume with --from POSITION";
+
 pub struct Stdout {
     /// Not `io::Stdout`, which would search every batch for line feeds.
     file: File,
     kind: FileType,
-    socket: Option<Socket>,
+    is_unix_socket: bool,
     format: Format,
     note: Option<Note>,
     opened: Instant,
@@ -54,44 +61,37 @@ pub struct Stdout {
     whole: AtomicU64,
     /// Whether the disk has refused to sync the file, or to take half a record back.
     may_be_torn: AtomicBool,
-    /// Where each record ends that is not yet acknowledged.
-    ends: Mutex<VecDeque<u64>>,
 }
 
 impl Stdout {
-    /// It has a `note` if a position rests on it.
-    pub fn new(format: Format, note: Option<Note>) -> Result<Self> {
+    /// It has a position file's `lock` if a position rests on it.
+    pub fn new(format: Format, lock: Option<File>) -> Result<Self> {
         let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let (kind, socket) = (file.metadata()?.file_type(), Socket::of(&file));
-        let is_short = kind.is_fifo()
-            && pipe::fcntl_getpipe_size(&file)? < PIPE_BYTES
-            && pipe::fcntl_setpipe_size(&file, PIPE_BYTES).is_err();
-        if let Some(note) = &note {
-            let refusal = |risk| format!("--position could {risk}: use --consumer with --exec or --out");
-            let is_blind = file.is_terminal() || kind.is_socket() && socket.is_none();
-            ensure!(!is_blind, refusal("skip what this terminal's or socket's reader leaves unread"));
-            ensure!(!is_short || format != Format::Json, refusal("leave half a line in a pipe this short"));
-            kind.is_file().then(|| note.begin(&file, format)).transpose()?;
+        let metadata = file.metadata()?;
+        let (kind, is_unix_socket) =
+            (metadata.file_type(), sockopt::socket_domain(&file) == Ok(AddressFamily::UNIX));
+        // Whoever writes to /dev/null has ordered the batches to be dropped.
+        let is_null = kind.is_char_device() && metadata.rdev() == rustix::fs::makedev(1, 3);
+        ensure!(lock.is_none() || kind.is_file() || is_null, NO_ACKNOWLEDGEMENT);
+        if kind.is_fifo() && pipe::fcntl_getpipe_size(&file)? < PIPE_BYTES {
+            _ = pipe::fcntl_setpipe_size(&file, PIPE_BYTES);
         }
-        let (note, whole) = (note.filter(|_| kind.is_file()), file.metadata()?.len().into());
-        let (opened, (group_bytes, written, may_be_torn, ends)) = (Instant::now(), Default::default());
-        Ok(Self { file, kind, socket, format, note, opened, group_bytes, written, whole, may_be_torn, ends })
-    }
-
-    /// An output to which another process has `written` so many bytes.
-    pub fn after(written: u64) -> Result<Self> {
-        Self::new(Format::Raw, None).inspect(|output| output.written.store(written, SeqCst))
-    }
-
-    /// Counts bytes that another program has written behind the records.
-    pub fn note_written(&self, bytes: u64) {
-        self.written.fetch_add(bytes, SeqCst);
-    }
-
-    /// At least how many bytes its reader has taken.
-    pub fn taken(&self) -> io::Result<u64> {
-        // Read first, so that a write meanwhile only lowers the count.
-        Ok(self.written.load(SeqCst).saturating_sub(self.unread()?))
+        let note =
+            lock.filter(|_| kind.is_file()).map(|lock| Note::begin(lock, &file, format)).transpose()?;
+        let (opened, whole) = (Instant::now(), file.metadata()?.len().into());
+        let (group_bytes, written, may_be_torn) = Default::default();
+        Ok(Self {
+            file,
+            kind,
+            is_unix_socket,
+            format,
+            note,
+            opened,
+            group_bytes,
+            written,
+            whole,
+            may_be_torn,
+        })
     }
 
     /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
@@ -102,9 +102,7 @@ impl Stdout {
             self.wait_until(|| Ok(shared.is_stopped() || self.has_room(end - start)?))?;
             let mut result = Ok(());
             while at < end && result.is_ok() && !(at == start && shared.is_stopped()) {
-                let write = || Blocking(&self.file).write(&bytes[at..end]);
-                let written = self.socket.as_ref().map_or_else(write, |socket| socket.watch(end - at, write));
-                result = written.map(|len| at += len);
+                result = Blocking(&self.file).write(&bytes[at..end]).map(|len| at += len);
             }
             let whole = &run[..run.partition_point(|&end| end <= at)];
             let len = whole.last().map_or(0, |end| end - start);
@@ -112,9 +110,8 @@ impl Stdout {
                 let end = append::take_back(&self.file, (at - start - len) as u64);
                 self.whole.store(end.inspect_err(|_| self.may_be_torn.store(true, SeqCst))?, SeqCst);
             }
-            let before = self.written.fetch_add(len as u64, SeqCst);
-            let unread = &mut self.ends.lock().expect("never poisoned");
-            unread.extend(whole.iter().map(|end| before + (end - start) as u64));
+            self.written.fetch_add(len as u64, SeqCst);
+            shared.acknowledged.fetch_add(whole.len() as u64, SeqCst);
             if at < end {
                 return Ok(result?);
             }
@@ -144,13 +141,14 @@ impl Stdout {
     }
 
     /// At most how many of the bytes written so far its reader has not taken.
-    pub fn unread(&self) -> io::Result<u64> {
-        let written = self.written.load(SeqCst);
-        match &self.socket {
-            Some(socket) => Ok(written.saturating_sub(socket.taken(&self.file, written)?)),
-            None if self.kind.is_fifo() => Ok(rustix::io::ioctl_fionread(&self.file)?),
-            None => Ok(0),
+    fn unread(&self) -> io::Result<u64> {
+        if self.is_unix_socket {
+            // A socket tells its writer only the memory that unread bytes take, which is more than their number.
+            let mut memory = [0_u32; c::SK_MEMINFO_WMEM_ALLOC as usize + 1];
+            _ = uapi::getsockopt(self.file.as_raw_fd(), c::SOL_SOCKET, c::SO_MEMINFO, &mut memory);
+            return Ok(memory[c::SK_MEMINFO_WMEM_ALLOC as usize].into());
         }
+        Ok(if self.kind.is_fifo() { rustix::io::ioctl_fionread(&self.file)? } else { 0 })
     }
 
     /// It also ends when the reader goes.
@@ -172,9 +170,8 @@ impl Sink for Stdout {
     fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
         let size = records.iter().map(Record::size).sum::<usize>();
         let (began, mut bytes, mut ends) = (Instant::now(), Vec::with_capacity(size), Vec::new());
-        let turn = self.note.as_ref().map(|note| note.sharing.turn(&self.file)).transpose()?;
         self.note_rotation()?;
-        // Those may have taken long. A reader of JSON works ages out for itself.
+        // That may have taken long. A reader of JSON works ages out for itself.
         let now = (self.note.is_some() && self.format != Format::Json).then(clock::boot_time);
         let is_stale = |record: &&Record| record.fresh_until.is_some_and(|until| Some(until) < now);
         // Those before a bad one are still written.
@@ -184,7 +181,6 @@ impl Sink for Stdout {
         });
         self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
         self.write_runs(&bytes, &ends, shared)?;
-        drop(turn);
         records[..ends.len()].iter().filter(is_stale).try_for_each(|record| sink::tell(&record.event))?;
         self.wait_until(|| {
             let unread = self.unread()?;
@@ -193,40 +189,13 @@ impl Sink for Stdout {
         })?;
         let next = size as f64 * ROUND.div_duration_f64(began.elapsed()).min(2.0);
         self.group_bytes.store(MAX_GROUP_BYTES.min(next as usize), SeqCst);
-        self.acknowledge_read(shared).and(encoded)
-    }
-
-    fn acknowledge_read(&self, shared: &Shared) -> Result<()> {
-        let taken = self.taken()?;
-        let ends = &mut *self.ends.lock().expect("never poisoned");
-        let read = ends.drain(..ends.partition_point(|&end| end <= taken));
-        shared.acknowledged.fetch_add(read.count() as u64, SeqCst);
-        Ok(())
+        encoded
     }
 
     fn sync(&self) -> Result<()> {
         let (Some(note), whole) = (&self.note, self.whole.load(SeqCst)) else { return Ok(()) };
         self.file.sync_data().inspect_err(|_| self.may_be_torn.store(true, SeqCst))?;
         note.write(&self.file, self.format, whole.min(self.whole.load(SeqCst)))
-    }
-
-    fn has_lost_reader(&self) -> bool {
-        events(&self.file, PollFlags::empty()).is_ok_and(|events| !events.is_empty())
-    }
-
-    fn unread_ends(&self) -> Option<Vec<u64>> {
-        // None has been read, and another program's bytes may lie ahead of them. A socket cannot be left to a watcher:
-        // the next program would take the error which alone shows that its reader left bytes unread.
-        let ahead =
-            self.unread().ok()?.checked_sub(self.written.load(SeqCst)).filter(|_| self.kind.is_fifo())?;
-        let ends = self.ends.lock().expect("never poisoned");
-        ancestors::one_reads().then(|| ends.iter().map(|end| ahead + end).collect())
-    }
-
-    fn is_awaiting_reader(&self, patience: Duration) -> Result<bool> {
-        let began = Instant::now();
-        self.wait_until(|| Ok(self.unread()? == 0 || began.elapsed() >= patience))?;
-        Ok(self.unread()? > 0 && events(&self.file, PollFlags::empty())?.is_empty())
     }
 }
 
