@@ -42,7 +42,7 @@ def publish(mesh: Mesh, *payloads: bytes) -> None:
 
 
 def consumer(mesh: Mesh) -> Subscriber:
-    return Subscriber([mesh / "receiver-1"], [Now("north")], consumer="c")
+    return Subscriber([mesh / "receiver-1"], [Oldest("north")], consumer="c")
 
 
 def next_batch(subscriber: Subscriber) -> Batch:
@@ -65,11 +65,21 @@ def test_a_consumer_resumes_after_its_last_acknowledgement_whoever_is_killed(mes
 
 def test_a_new_consumer_is_told_so_and_keeps_its_beginning_though_it_reads_no_batch(mesh: Mesh) -> None:
     publish(mesh, b"old")
-    with consumer(mesh) as subscriber:
+    with Subscriber([mesh / "receiver-1"], [Now("north")]) as plain:
+        head = next(event for event in plain if isinstance(event, Begin)).position
+    with Subscriber([mesh / "receiver-1"], [head], consumer="c") as subscriber:
         assert next(subscriber) == NewConsumer("north")
     publish(mesh, b"a")
     with consumer(mesh) as subscriber:
         assert next_batch(subscriber).payload == b"a"
+
+
+def test_a_consumer_with_no_position_is_refused_now(mesh: Mesh) -> None:
+    with (
+        Subscriber([mesh / "receiver-1"], [Now("north")], consumer="c") as subscriber,
+        pytest.raises(Refused, match="--from now --count 0"),
+    ):
+        next_batch(subscriber)
 
 
 def test_a_new_holder_ends_the_old_one(mesh: Mesh) -> None:

@@ -136,7 +136,8 @@ void rankcast_publisher_close(RankcastPublisher *publisher);
 const char *rankcast_error(void);
 
 // Subscribes at whichever of `count` receivers answers. `from` is "oldest", "now" or an event's position. Unless `consumer`
-// is NULL, it resumes after what was last acknowledged under that name, if anything was.
+// is NULL, it resumes after what was last acknowledged under that name, if anything was. A consumer that has no position is
+// refused "now", at `rankcast_next`.
 RankcastStatus rankcast_subscriber_open(const RankcastNode *receivers,
                                         size_t count,
                                         const char *stream,

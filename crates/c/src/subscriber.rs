@@ -57,7 +57,8 @@ pub struct RankcastEvent {
 }
 
 /// Subscribes at whichever of `count` receivers answers. `from` is "oldest", "now" or an event's position. Unless `consumer`
-/// is NULL, it resumes after what was last acknowledged under that name, if anything was.
+/// is NULL, it resumes after what was last acknowledged under that name, if anything was. A consumer that has no position is
+/// refused "now", at `rankcast_next`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rankcast_subscriber_open(
     receivers: *const RankcastNode,

@@ -63,6 +63,11 @@ int main(void) {
     assert(strstr(rankcast_error(), "receiver-1"));
 
     ENDS(rankcast_subscriber_open(&receiver, 1, "north", "soon", NULL, &plain), REFUSED);
+    RankcastEvent refused;
+    ENDS(rankcast_subscriber_open(&receiver, 1, "north", "now", "newcomer", &plain), OK);
+    ENDS(rankcast_next(plain, 30000, &refused), REFUSED);
+    assert(strstr(rankcast_error(), "--from now --count 0"));
+    rankcast_subscriber_close(plain);
     ENDS(rankcast_subscriber_open(&receiver, 1, "North", "oldest", "breakers", &named), OK);
     RankcastEvent event = next(named, RANKCAST_KIND_BATCH);
     assert(event.seq == seq && !event.stale && event.size == sizeof large - 1 && !memcmp(event.data, large, event.size));

@@ -2,6 +2,8 @@
 
 use tonic::{Code, Status};
 
+pub(crate) const NO_NOW: &str = "a consumer cannot start at `now`";
+
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -31,6 +33,11 @@ impl Error {
             }
         }
         (!causes.is_empty()).then(|| Self::Unavailable(causes.join(". At another: ")))
+    }
+
+    /// Whether a consumer was refused a start at `now`, which no other receiver or later try would take.
+    pub(crate) fn refuses_now(&self) -> bool {
+        matches!(self, Self::Refused(reason) if reason.starts_with(NO_NOW))
     }
 
     /// Whether a sound receiver has ended a subscription so that its unread batches are dropped.

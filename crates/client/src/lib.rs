@@ -52,5 +52,5 @@ pub use history::Audit;
 pub use position::{Position, Start};
 pub use proto::Reply;
 pub use publisher::{Committed, MAX_BATCH_BYTES, Publisher, PublisherBuilder, Receipt};
-pub use subscriber::{Consumer, GATEWAY_CONSUMER, MAX_REPLY_BYTES, Mark, Subscriber};
+pub use subscriber::{Consumer, GATEWAY_CONSUMER, MAX_REPLY_BYTES, Mark, Subscriber, check_consumers_starts};
 pub use tls::Tls;

@@ -63,7 +63,7 @@ pub enum Start {
     At(Position),
     /// In the named stream, at the oldest batch that has not expired.
     Oldest(String),
-    /// In the named stream, at the next batch to be committed.
+    /// In the named stream, at the next batch to be committed. A [named](crate::Subscriber::named) consumer is refused it.
     Now(String),
 }
 

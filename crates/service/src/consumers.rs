@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{Stream, TryStreamExt};
-use rankcast_client::proto::{self, event, start};
+use rankcast_client::{
+    check_consumers_starts,
+    proto::{self, event, start},
+};
 use rankcast_embed::{Delivery, Event, Feed, Start};
 use rankcast_files::Piece;
 use rankcast_node::{
@@ -56,10 +58,16 @@ impl Consuming {
         let holder = read_holder(first.holder.take(), owner)?;
         let brought = read_positions(node, std::mem::take(&mut first.acknowledged))?;
         let own: BTreeSet<_> = brought.iter().map(|position| position.stream.to_lowercase()).collect();
-        check_starts(node, &holder, &own, first.starts.clone(), first.wait_for_missing)?;
+        let check = |starts: &[proto::Start]| {
+            check_consumers_starts(&holder.name, starts)
+                .map_err(|it| Status::failed_precondition(it.to_string()))
+        };
+        check(&check_starts(node, &holder, &own, first.starts.clone(), first.wait_for_missing)?)?;
         let (hold, consumer) = consumers(node)?.hold(&holder, brought).map_err(status)?;
         let given = first.starts.clone();
-        resume(node, (&consumer.name, &consumer.positions), &own, &mut first.starts);
+        resume(&consumer.positions, &own, &mut first.starts);
+        // An operator may have deleted the consumer meanwhile.
+        check(&first.starts)?;
         if first.starts != given {
             // Its last holder may have reached that position meanwhile.
             first.waited_ms = 0;
@@ -162,12 +170,7 @@ impl Consuming {
 }
 
 /// Puts a consumer's positions in place of the starts, but for the streams in which the client brings its `own`.
-fn resume(
-    node: &Handle,
-    (name, kept): (&str, &[Position]),
-    own: &BTreeSet<String>,
-    starts: &mut [proto::Start],
-) {
+fn resume(kept: &[Position], own: &BTreeSet<String>, starts: &mut [proto::Start]) {
     let kept: BTreeMap<_, _> = kept.iter().map(|it| (it.stream.to_lowercase(), it)).collect();
     for kind in starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
         let (start::Kind::At(proto::Position { stream, .. })
@@ -176,61 +179,27 @@ fn resume(
         let (stream, key) = (stream.clone(), stream.to_lowercase());
         if let Some(position) = kept.get(&key).filter(|_| !own.contains(&key)) {
             *kind = start::Kind::At(proto::Position { stream, ..write_position(position) });
-        } else if matches!(kind, start::Kind::Now(_)) && node.consumers().has_lost(name, &key) {
-            *kind = start::Kind::Oldest(stream);
         }
     }
 }
 
-/// Fails as the holder's subscription would, before that has ended another's.
+/// Fails as the holder's subscription would, before that has ended another's. Returns the starts that it would have.
 fn check_starts(
     node: &Handle,
     holder: &Holder,
     own: &BTreeSet<String>,
     mut starts: Vec<proto::Start>,
     wait_for_missing: bool,
-) -> Result<(), Status> {
+) -> Result<Vec<proto::Start>, Status> {
     let kept = consumers(node)?.get(&holder.name).map(|it| it.positions).unwrap_or_default();
     // A kept position of another deployment is refused later, with the way out.
     let deployment = node.mesh().deployment;
     let kept = Vec::from_iter(kept.into_iter().map(|it| Position { deployment, ..it }));
-    resume(node, (&holder.name, &kept), own, &mut starts);
-    let starts: Vec<_> = starts.into_iter().map(subscribe::read_start).collect::<Result<_, _>>()?;
-    let starts = Vec::from_iter(starts.iter().map(|(name, start)| (name.as_str(), *start)));
-    Feed::check(node, &starts, wait_for_missing).map_err(subscribe::status)
-}
-
-/// The streams that a request starts at `now`, unless it is a gateway's.
-pub fn from_now(first: &proto::SubscribeRequest) -> BTreeSet<String> {
-    let now = |start: &proto::Start| match &start.kind {
-        Some(start::Kind::Now(stream)) => Some(stream.clone()),
-        _ => None,
-    };
-    let is_gateway = first.holder.as_ref().is_some_and(|it| it.name == rankcast_client::GATEWAY_CONSUMER);
-    first.starts.iter().filter(|_| !is_gateway).filter_map(now).collect()
-}
-
-/// Holds a new consumer's beginning in one of these streams back until it is on the disk. If it were lost, the next start
-/// from `now` would skip all that came between.
-pub fn once_saved(
-    consumers: Consumers,
-    from_now: BTreeSet<String>,
-    replies: impl Stream<Item = Result<proto::SubscribeReply, Status>>,
-) -> impl Stream<Item = Result<proto::SubscribeReply, Status>> {
-    replies.and_then(move |reply| {
-        let is_new = |it: &proto::Event| {
-            matches!(it.kind, Some(event::Kind::NewConsumer(_))) && from_now.contains(&it.stream)
-        };
-        let unsaved = reply.events.iter().any(is_new).then(|| consumers.clone());
-        async move {
-            if let Some(consumers) = unsaved {
-                let failed =
-                    |cause| Status::unavailable(format!("a new consumer cannot begin at `now`, as {cause}"));
-                consumers.sync().await.map_err(failed)?;
-            }
-            Ok(reply)
-        }
-    })
+    resume(&kept, own, &mut starts);
+    let read: Vec<_> = starts.iter().cloned().map(subscribe::read_start).collect::<Result<_, _>>()?;
+    let read = Vec::from_iter(read.iter().map(|(name, start)| (name.as_str(), *start)));
+    Feed::check(node, &read, wait_for_missing).map_err(subscribe::status)?;
+    Ok(starts)
 }
 
 pub async fn acknowledge(
@@ -244,6 +213,7 @@ pub async fn acknowledge(
         holder.presence = connection.presence;
     }
     if !request.starts.is_empty() {
+        // A start at `now` passes, as another receiver may hold a position that takes its place.
         check_starts(node, &holder, &BTreeSet::new(), request.starts, false)?;
     }
     let moves = readings::with_positions(node, read_positions(node, request.positions)?, request.readings);

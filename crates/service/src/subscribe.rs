@@ -29,7 +29,7 @@ use crate::{
     attended,
     bundle::BUNDLE_BYTES,
     calls::Requests,
-    consumers::{self, Consuming},
+    consumers::Consuming,
     quotas::Quota,
     readings,
     ties::{ClientTies, TiedCalls},
@@ -54,7 +54,6 @@ pub async fn open(
     if owner.is_none() && first.holder.is_some() {
         return Err(Status::invalid_argument("Subscribe keeps no positions: call Consume"));
     }
-    let from_now = consumers::from_now(&first);
     let consuming = owner.map(|owner| Consuming::open(node, owner, &mut first)).transpose()?;
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
     let options = FeedOptions {
@@ -100,7 +99,7 @@ pub async fn open(
             call.end = Some(end);
         }
     });
-    Ok(consumers::once_saved(node.consumers(), from_now, replies).boxed())
+    Ok(replies.boxed())
 }
 
 struct Call {

@@ -23,7 +23,8 @@ class Subscriber:
     silent for longer starts when it is heard.
 
     With a `consumer` name, each stream resumes after the last position that was given to `ack` under it, and
-    its start counts only if no receiver knows of one. It ends any other program with that name.
+    its start counts only if no receiver knows of one. That start must not be `Now`, or reading raises
+    `Refused`. It ends any other program with that name.
 
     It gets every batch that the log still keeps. A `timely` one skips, with a gap, those that have outlived
     the topology's `retention_s`.

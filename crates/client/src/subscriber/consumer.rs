@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     Endpoint, Error, Event, Kind, Position,
+    error::NO_NOW,
     proto::{self, start},
 };
 
@@ -36,11 +37,26 @@ const ORIGINS: usize = 16;
 /// A program may read so many runs of others' batches ahead of its acknowledgements, which then still pass each.
 const PASSED_RUNS: usize = 4096;
 
-/// The consumer that an RTU's gateway is. It has no use for batches from before it started, so it begins at `now` even
-/// where a receiver cannot save that place.
+/// The consumer that an RTU's gateway is. It has no use for batches from before it started, so it alone may begin at `now`.
 pub const GATEWAY_CONSUMER: &str = "iec104";
 /// The largest reply.
 pub const MAX_REPLY_BYTES: usize = 4096;
+
+/// Refuses a start at `now` that no position has taken the place of. A consumer whose position was lost looks like a new
+/// one, and would skip all that came meanwhile. Clients and receivers both check this.
+pub fn check_consumers_starts(name: &str, starts: &[proto::Start]) -> Result<(), Error> {
+    let now = starts.iter().find_map(|start| match &start.kind {
+        Some(start::Kind::Now(stream)) if !name.eq_ignore_ascii_case(GATEWAY_CONSUMER) => Some(stream),
+        _ => None,
+    });
+    now.map_or(Ok(()), |stream| {
+        Err(Error::Refused(format!(
+            "{NO_NOW}, or it would skip batches whenever its position was lost. Consumer {name} has no position in stream \
+             {stream}, so start it at `oldest`. To begin at the newest batch, first run \
+             `rankcast subscribe RECEIVER --consumer {name} --from now --count 0` once, as the same user"
+        )))
+    })
+}
 
 /// Acknowledges for a [`Subscriber`](crate::Subscriber), from any task or thread. Clones share their state.
 #[derive(Clone)]
@@ -244,7 +260,7 @@ impl Consumer {
                 answers = self.run.claim_all(receiver, starts).await?;
             }
             // Its position would otherwise be passed over, should it answer after all.
-            let called = answers[receiver].as_ref().map_err(Error::clone)?;
+            answers[receiver].as_ref().map_err(Error::clone)?;
             let is_same = |position: &&Position| position.stream.to_lowercase() == stream.to_lowercase();
             let kept = answers.iter().flatten().flat_map(|it| &it.acknowledged).filter(is_same);
             let beginnings = answers.iter().flatten().flat_map(|it| &it.begun).filter(is_same);
@@ -252,15 +268,13 @@ impl Consumer {
                 let position = Position { stream, ..furthest.clone() };
                 first.acknowledged.push(position.clone());
                 *kind = start::Kind::At(position);
-            } else if matches!(kind, start::Kind::Now(_)) && !called.begun.iter().any(|it| is_same(&it)) {
-                if let Some(earliest) = beginnings.min_by_key(|position| position.next) {
-                    *kind = start::Kind::At(Position { stream, ..earliest.clone() });
-                } else if answers.iter().any(|answer| matches!(answer, Err(Error::Unavailable(_)))) {
-                    // One that has not answered may hold a position, which `now` would pass.
-                    *kind = start::Kind::Oldest(stream);
-                }
+            } else if matches!(kind, start::Kind::Now(_))
+                && let Some(earliest) = beginnings.min_by_key(|position| position.next)
+            {
+                *kind = start::Kind::At(Position { stream, ..earliest.clone() });
             }
         }
+        check_consumers_starts(&self.run.holder().name, &first.starts)?;
         if first.starts != given {
             // The name's last holder may have reached that position meanwhile.
             first.waited_ms = 0;

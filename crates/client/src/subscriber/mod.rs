@@ -15,7 +15,7 @@ mod standings;
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 pub use self::{
-    consumer::{Consumer, GATEWAY_CONSUMER, MAX_REPLY_BYTES},
+    consumer::{Consumer, GATEWAY_CONSUMER, MAX_REPLY_BYTES, check_consumers_starts},
     ledger::Mark,
 };
 use self::{
@@ -100,7 +100,8 @@ impl Subscriber {
     }
 
     /// Reads as the consumer of this name, and ends any other program that does. Each stream resumes after the last
-    /// event that was [acknowledged](Self::ack) under it, and its start counts only if no receiver knows of one.
+    /// event that was [acknowledged](Self::ack) under it, and its start counts only if no receiver knows of one. That
+    /// start must not be [`Start::Now`], or reading fails.
     #[must_use]
     pub fn named(mut self, name: impl Into<String>) -> Self {
         let consumer = Consumer::new(name.into(), self.readings[0].receivers.all());

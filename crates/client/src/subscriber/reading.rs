@@ -147,6 +147,7 @@ impl Reading {
             }
             error
                 if (self.is_optional || self.refusals < self.receivers.others())
+                    && !error.refuses_now()
                     && matches!(self.call, Call::Opening(_)) =>
             {
                 if !std::mem::replace(&mut self.warned, true) {

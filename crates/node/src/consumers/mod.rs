@@ -9,7 +9,6 @@ mod exposure;
 mod file;
 mod handed;
 mod host;
-mod names;
 mod saver;
 mod table;
 
@@ -121,11 +120,6 @@ impl Consumers {
     pub fn age(&self, consumer: &Consumer) -> std::time::Duration {
         let since = self.0.consumers.started.get().copied().map(|started| started.max(consumer.known_from));
         since.map(|since| crate::now().since(since)).unwrap_or_default()
-    }
-
-    /// Whether the consumer has had a position in this stream, which is gone though nobody deleted it.
-    pub fn has_lost(&self, name: &str, stream: &str) -> bool {
-        self.0.consumers.read(|table| table.has_lost(name, stream))
     }
 
     /// Keeps a reply that a lane holds, for the next start. It waits a little for the write, and not for the disk.

@@ -13,13 +13,7 @@ use rankcast_topology::Role;
 use rankcast_wire::{Seq, Time};
 use tokio::sync::watch;
 
-use super::{
-    answers::Answers,
-    file,
-    host::Host,
-    names::{self, Names},
-    table::Table,
-};
+use super::{answers::Answers, file, host::Host, table::Table};
 use crate::{
     folder,
     shared::{Shared, lock},
@@ -40,8 +34,6 @@ pub(crate) struct Store {
     /// Rung when a save is wanted at once, and when the thread ends.
     bell: Condvar,
     saves: watch::Sender<Saves>,
-    /// As the disk has them.
-    names: Mutex<Names>,
     /// From the node's start on.
     pub(super) answers: OnceLock<Answers>,
     pub(super) started: OnceLock<Time>,
@@ -105,7 +97,6 @@ pub(crate) fn load(shared: &Shared) {
     }
     let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
     let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
-    let names = names::load(&shared.folder);
     let contents = read.and_then(|_| file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged")));
     let earlier = contents.as_ref().ok().and_then(|contents| contents.host);
     let me = *shared.consumers.host.get_or_init(|| Host::new(&mesh, shared.node, earlier));
@@ -119,7 +110,7 @@ pub(crate) fn load(shared: &Shared) {
             }
             lock(&shared.consumers.state).table = Table::restore(consumers);
         }
-        Err(cause) if cause.kind() == ErrorKind::NotFound && names.is_empty() => {}
+        Err(cause) if cause.kind() == ErrorKind::NotFound => {}
         Err(cause) => {
             _ = fs::rename(&path, path.with_extension("damaged"));
             let effect = "Each consumer that does not bring its position is told that it is new";
@@ -127,8 +118,6 @@ pub(crate) fn load(shared: &Shared) {
             shared.alarm("consumers_lost", "", detail, |_| false);
         }
     }
-    lock(&shared.consumers.state).table.recall(names.clone());
-    *lock(&shared.consumers.names) = names;
 }
 
 /// Works on the table, and has it saved if that changed it.
@@ -150,7 +139,6 @@ fn run(shared: &Shared) {
     while state.table.version() > store.saves.borrow().version {
         let (version, mut consumers, is_last) =
             (state.table.version(), state.table.list(), shared.is_stopped());
-        let names = state.table.names();
         state.is_urgent = false;
         drop(state);
         consumers.retain(|consumer| !consumer.positions.is_empty());
@@ -160,12 +148,6 @@ fn run(shared: &Shared) {
         for (name, positions) in positions.iter().filter(|_| saved.is_ok()) {
             let streams = lock(&store.state).table.note_saved(name, positions);
             streams.iter().for_each(|stream| super::tell_lane(shared, name, stream));
-        }
-        if let mut kept = lock(&store.names)
-            && saved.is_ok()
-            && *kept != names
-        {
-            *kept = names::save(&shared.folder, names);
         }
         report(shared, saved.and(synced).map(|()| version));
         state = lock(&store.state);

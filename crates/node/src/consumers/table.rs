@@ -15,7 +15,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Birth, exposure::Exposure, handed::Handed, names::Names};
+use super::{Birth, exposure::Exposure, handed::Handed};
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -173,8 +173,6 @@ pub(super) struct Table {
     positions: usize,
     /// Counts the changes to what is saved.
     version: u64,
-    /// The positions that it has had, and that were not in its file.
-    lost: Names,
     last_deletion: Time,
     /// By stream: a number from which no batch was sent before the node started.
     ends_at_start: BTreeMap<String, Seq>,
@@ -223,24 +221,6 @@ impl Table {
         }
     }
 
-    /// Takes the positions that it had before the node started.
-    pub fn recall(&mut self, had: Names) {
-        self.lost = had.difference(&self.names()).take(MAX_POSITIONS).cloned().collect();
-    }
-
-    /// The positions that it has, or has lost.
-    pub fn names(&self) -> Names {
-        let kept = self
-            .entries
-            .iter()
-            .flat_map(|(name, it)| it.positions.keys().map(|stream| (name.clone(), stream.clone())));
-        kept.chain(self.lost.iter().cloned()).collect()
-    }
-
-    pub fn has_lost(&self, name: &str, stream: &str) -> bool {
-        self.lost.contains(&(name.to_lowercase(), stream.to_lowercase()))
-    }
-
     pub fn note_end_at_start(&mut self, stream: String, end: Seq) {
         self.ends_at_start.entry(stream).or_insert(end);
     }
@@ -260,12 +240,9 @@ impl Table {
 
     pub fn delete(&mut self, name: &str) -> Result<(), Refusal> {
         let name = key(name)?;
-        match self.get(&name) {
-            Ok(consumer) if consumer.connected => return Err(Refusal::Connected(name)),
-            Err(unknown) if self.lost.iter().all(|(lost, _)| *lost != name) => return Err(unknown),
-            _ => {}
+        if self.get(&name)?.connected {
+            return Err(Refusal::Connected(name));
         }
-        self.lost.retain(|(lost, _)| *lost != name);
         self.positions -= self.entries.remove(&name).map_or(0, |entry| entry.positions.len());
         (self.version, self.last_deletion) = (self.version + 1, crate::now());
         Ok(())

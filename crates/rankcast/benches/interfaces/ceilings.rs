@@ -164,7 +164,7 @@ async fn consume_plain(grid: &Path, payload: &Bytes) {
 /// Acknowledges each batch.
 async fn consume_client(grid: &Path, payload: &Bytes) {
     let receivers = [Endpoint::local(grid.join("receiver-1"))];
-    let mut subscriber = Subscriber::new(receivers, [Start::Now("north".into())]).named(new_name());
+    let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]).named(new_name());
     for _ in 0..COUNT + 2 {
         if let Kind::Batch(batch) = subscriber.next().await.unwrap().kind {
             assert!(batch.payload == payload);

@@ -8,7 +8,7 @@ import time
 from itertools import islice
 from pathlib import Path
 
-from rankcast import Batch, Now, Publisher, Subscriber
+from rankcast import Batch, Now, Oldest, Publisher, Subscriber
 
 node, count, payload = sys.argv[1], int(sys.argv[2]), Path("payload").read_bytes()
 start = time.monotonic()
@@ -18,7 +18,7 @@ if node.startswith("source"):
             last = publisher.send(payload)
         assert last.result() == count
 elif len(sys.argv) > 3:
-    with Subscriber([node], [Now("north")], consumer=sys.argv[3]) as subscriber:
+    with Subscriber([node], [Oldest("north")], consumer=sys.argv[3]) as subscriber:
         for batch in islice((event for event in subscriber if isinstance(event, Batch)), count):
             assert batch.payload == payload
             subscriber.ack(batch.position)

@@ -80,7 +80,7 @@ fn a_consumer_resumes_after_its_last_acknowledgement_though_its_receiver_was_kil
     grid.write("mended", "");
     assert!(!is_new(
         &grid,
-        "subscribe receiver-1 --consumer C --stream NORTH --from now --exec ./act --count 2"
+        "subscribe receiver-1 --consumer C --stream NORTH --from oldest --exec ./act --count 2"
     ));
     assert_eq!(acted(&grid), "a b bad c");
 }
@@ -128,11 +128,12 @@ fn killing_any_party_at_any_step_of_a_command_skips_nothing() {
 fn a_first_batch_from_now_outlasts_a_kill() {
     let grid = running();
     grid.publish("old");
-    let consumer = spawn(&grid, &format!("{CONSUME} --from now"));
-    await_position(&grid, "receiver-1", 2);
+    grid.ok(&format!("{CONSUME} --from now --count 0"));
+    let consumer = spawn(&grid, CONSUME);
+    eventually("it to begin", || grid.read("notices").contains("begins at"));
     drop(consumer);
     grid.publish("a");
-    grid.ok(&format!("{CONSUME} --from now --count 1"));
+    grid.ok(&format!("{CONSUME} --count 1"));
     assert_eq!(acted(&grid), "a");
 }
 
@@ -185,7 +186,7 @@ fn an_old_disk_costs_repeats_and_an_empty_or_damaged_one_a_notice() {
     }
     eventually("the alarm", || grid.ok("events receiver-1").contains("consumers_lost"));
     restart_without_consumers(&mut grid);
-    let _consumer = spawn(&grid, &format!("{CONSUME} --from now"));
+    let _consumer = spawn(&grid, CONSUME);
     eventually("the notice", || grid.read("notices").contains(NEW));
 }
 
@@ -194,13 +195,13 @@ fn a_running_consumer_gives_its_position_back_to_a_receiver_that_has_lost_it() {
     let mut grid = running();
     grid.publish("a");
     grid.ok(&format!("{CONSUME} --count 1"));
-    let consumer = spawn(&grid, &format!("{CONSUME} --from now"));
+    let consumer = spawn(&grid, CONSUME);
     eventually("it to begin", || grid.read("notices").contains("begins at"));
     restart_without_consumers(&mut grid);
     await_position(&grid, "receiver-1", 2);
     drop(consumer);
     grid.publish("b");
-    assert!(!is_new(&grid, &format!("{CONSUME} --from now --count 1")));
+    assert!(!is_new(&grid, &format!("{CONSUME} --count 1")));
     assert_eq!(acted(&grid), "a b");
 }
 
@@ -208,9 +209,9 @@ fn a_running_consumer_gives_its_position_back_to_a_receiver_that_has_lost_it() {
 fn a_consumer_starts_at_the_furthest_position_that_any_of_its_receivers_holds() {
     let mut grid = running();
     grid.publish("a b c d e");
-    let one = format!("{CONSUME} --fallback receiver-2 --count 1 --from");
-    grid.ok(&format!("{one} oldest"));
-    let next = |grid: &Grid| assert!(!is_new(grid, &format!("{one} now")));
+    let one = format!("{CONSUME} --fallback receiver-2 --count 1");
+    grid.ok(&one);
+    let next = |grid: &Grid| assert!(!is_new(grid, &one));
     // At the fallback alone, then at a first receiver that is behind, then at one that has lost its disk.
     grid.kill("receiver-1");
     next(&grid);
@@ -219,10 +220,10 @@ fn a_consumer_starts_at_the_furthest_position_that_any_of_its_receivers_holds() 
     restart_without_consumers(&mut grid);
     next(&grid);
     assert_eq!(acted(&grid), "a b c d");
-    // The only receiver that knows the position is away, so `now` would skip.
+    // The only receiver that knows the position is away.
     restart_without_consumers(&mut grid);
     grid.kill("receiver-2");
-    assert!(is_new(&grid, &format!("{one} now")));
+    assert!(is_new(&grid, &one));
     assert_eq!(acted(&grid), "a");
 }
 
@@ -360,9 +361,13 @@ async fn a_plain_client_keeps_its_beginning_and_its_notice_until_it_acknowledges
     let grid = Grid::running();
     grid.publish("old");
     let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    grid.ok("subscribe receiver-1 --position head --from now --count 0");
+    let head: Position = grid.read("head").parse().unwrap();
     let holder = |started_us| Some(proto::Holder { name: "c".into(), started_us, ..Default::default() });
     let first = |run| {
-        let starts = vec![Start::Now("north".into()).into()];
+        // Only the first run's start counts.
+        let start = if run == 1 { Start::At(head.clone()) } else { Start::Now("north".into()) };
+        let starts = vec![start.into()];
         tokio_stream::iter([proto::SubscribeRequest { starts, holder: holder(run), ..Default::default() }])
     };
     assert_eq!(stub.subscribe(first(1)).await.unwrap_err().code(), Code::InvalidArgument);
@@ -480,12 +485,14 @@ fn a_power_cut_leaves_no_first_lines_of_a_batch_in_the_output() {
     assert_eq!(grid.read("out"), "one\ntwo\nthree\nfour\nfive\n");
 }
 
-#[test]
-fn the_gateways_consumer_begins_at_now_though_its_receiver_cannot_save() {
+#[tokio::test]
+async fn the_gateways_consumer_begins_at_now_though_its_receiver_cannot_save() {
     let grid = running();
+    grid.publish("old");
     fs::create_dir(grid.path("receiver-1/.consumers.new")).unwrap();
-    let _consumer = spawn(&grid, "subscribe receiver-1 --consumer iec104 --from now --exec ./act");
-    eventually("its beginning", || grid.read("notices").contains("begins at"));
+    let mut gateway =
+        Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Now("north".into())]).named("iec104");
+    while !matches!(gateway.next().await.unwrap().kind, Kind::Begin(_)) {}
     grid.publish("a");
-    await_acted(&grid, "a");
+    assert_eq!(next_seq(&mut gateway).await, 2);
 }

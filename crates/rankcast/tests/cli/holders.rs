@@ -146,27 +146,6 @@ fn a_fallback_refuses_to_delete_a_consumer_that_is_running() {
 }
 
 #[test]
-fn a_consumer_begins_at_now_only_once_that_place_is_on_a_disk() {
-    let mut grid = running();
-    grid.publish("old");
-    let draft = grid.path("receiver-1/.consumers.new");
-    fs::create_dir(&draft).unwrap();
-    let consumer = spawn(&grid, &format!("{CONSUME} --from now"));
-    eventually("a notice", || {
-        ["cannot save", "begins at"].iter().any(|it| grid.read("notices").contains(it))
-    });
-    assert!(!grid.read("notices").contains("begins at"));
-    fs::remove_dir(&draft).unwrap();
-    eventually("it to begin", || grid.read("notices").contains("begins at"));
-    drop(consumer);
-    grid.kill("receiver-1");
-    grid.publish("a");
-    grid.start("receiver-1");
-    grid.ok(&format!("{CONSUME} --from now --count 1"));
-    assert_eq!(acted(&grid), "a");
-}
-
-#[test]
 fn a_replaced_run_gives_way_at_a_restarted_fallback_that_it_never_reached() {
     let mut grid = running();
     grid.kill("receiver-2");

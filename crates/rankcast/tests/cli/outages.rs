@@ -179,7 +179,7 @@ async fn an_added_stream_that_is_refused_is_silent_and_the_other_goes_on() {
 }
 
 #[test]
-fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from_its_start() {
+fn a_running_consumer_reads_a_new_stream_whole_and_one_that_is_newly_taken_too() {
     let grid = two_streams();
     let publish = |word: &str| grid.pipe("publish source-2 --timeout 50s", word.as_bytes());
     let takes = "takes = [\"north\"]\n";
@@ -187,7 +187,7 @@ fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from
     grid.ok(APPLY);
     publish("old ");
     grid.write("ran", "");
-    let mut command = grid.command("subscribe receiver-1 --consumer c --from now --exec cat>>ran");
+    let mut command = grid.command("subscribe receiver-1 --consumer c --exec cat>>ran");
     let consumer =
         Running(command.stderr(std::fs::File::create(grid.path("notices")).unwrap()).spawn().unwrap());
     eventually("its beginning", || grid.read("notices").contains("north: begins at"));
@@ -195,19 +195,18 @@ fn a_running_subscribe_reads_a_new_stream_whole_and_one_that_is_newly_taken_from
     grid.ok(APPLY);
     eventually("the second stream", || grid.read("notices").contains("south: begins at"));
     publish("taken ");
-    eventually("its batch", || grid.read("ran") == "taken ");
-    // It hears of the third only after that has a batch, and well after it has heard a source.
-    std::thread::sleep(Duration::from_secs(4));
+    eventually("its batch", || grid.read("ran") == "old taken ");
+    // It hears of the third only after that has a batch.
     consumer.signal(Signal::STOP);
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
     grid.ok(APPLY);
     publish("new");
     consumer.signal(Signal::CONT);
-    eventually("the third stream's batch", || grid.read("ran") == "taken new");
+    eventually("the third stream's batch", || grid.read("ran") == "old taken new");
 }
 
 #[test]
-fn a_run_from_now_gets_no_older_batch_of_a_stream_that_its_receiver_hears_of_late() {
+fn a_stream_that_its_receiver_hears_of_late_starts_at_now_only_in_a_run_from_now() {
     let mut grid = two_streams();
     let publish = |grid: &Grid, word: &str| grid.pipe("publish source-2 --timeout 50s", word.as_bytes());
     grid.kill("receiver-1");
@@ -217,16 +216,17 @@ fn a_run_from_now_gets_no_older_batch_of_a_stream_that_its_receiver_hears_of_lat
     publish(&grid, "old");
     grid.kill("relay-1 relay-2");
     grid.start("receiver-1");
-    let runs = [("--consumer c", "named"), ("--position at", "plain")].map(|(flags, name)| {
-        grid.write(name, "");
-        let mut command =
-            grid.command(&format!("subscribe receiver-1 {flags} --from now --exec cat>>{name}"));
-        let notices = format!("{name}.notices");
-        let run =
-            Running(command.stderr(std::fs::File::create(grid.path(&notices)).unwrap()).spawn().unwrap());
-        eventually("its state", || grid.read(&notices).contains("north: silent"));
-        (name, run)
-    });
+    let runs = [("--consumer c", "named"), ("--position at", "kept"), ("--from now", "plain")].map(
+        |(flags, name)| {
+            grid.write(name, "");
+            let mut command = grid.command(&format!("subscribe receiver-1 {flags} --exec cat>>{name}"));
+            let notices = format!("{name}.notices");
+            let run =
+                Running(command.stderr(std::fs::File::create(grid.path(&notices)).unwrap()).spawn().unwrap());
+            eventually("its state", || grid.read(&notices).contains("north: silent"));
+            (name, run)
+        },
+    );
     grid.start("relay-1 relay-2");
     for (name, _) in &runs {
         eventually("the stream's beginning", || {
@@ -236,7 +236,7 @@ fn a_run_from_now_gets_no_older_batch_of_a_stream_that_its_receiver_hears_of_lat
     publish(&grid, "new");
     for (name, _run) in runs {
         eventually("the new batch", || grid.read(name).contains("new"));
-        assert_eq!(grid.read(name), "new");
+        assert_eq!(grid.read(name), if name == "plain" { "new" } else { "oldnew" });
     }
 }
 

@@ -104,7 +104,10 @@ fn bad_input_is_refused_with_its_cause() {
     assert_eq!((long_line.status.code(), &long_line.out[..]), (Some(1), &b"committed 2\n"[..]));
 
     grid.fails("subscribe receiver-1", "--from");
-    grid.fails("subscribe receiver-1 --position place", "has no position yet");
+    grid.fails(
+        &format!("subscribe receiver-1 --stream north --from {}/south/1", "00".repeat(16)),
+        "no position for",
+    );
     grid.fails("subscribe receiver-1 --from now --stream south", "it takes north");
     grid.fails("subscribe relay-1 --from now", "subscribe at a receiver");
     grid.fails(&format!("subscribe receiver-1 --from {}/north/1", "00".repeat(16)), "from deployment");

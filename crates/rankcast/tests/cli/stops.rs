@@ -134,7 +134,7 @@ fn nothing_is_cut_off_a_file_after_a_run_that_has_failed_with_its_output_whole()
         let line = format!("subscribe receiver-1 {from} --position {position} --count 1");
         Running(grid.command(&line).stdout(out).spawn().unwrap()).wait().success()
     };
-    assert!(!append("--stream north", "one"));
+    assert!(!append("--stream nroth", "one"));
     assert!(append("--from oldest", "other") && append("--from oldest", "one"));
     assert_eq!(grid.read("out"), "aa");
 }
@@ -364,8 +364,7 @@ fn a_position_from_now_holds_the_history_of_the_batch_before() {
     let grid = Grid::running();
     grid.publish("a");
     grid.ok(&format!("{SUBSCRIBE} --count 1"));
-    let _waiting = grid.spawn("subscribe receiver-1 --from now --position now --exec true");
-    eventually("a position", || grid.path("now").exists());
+    grid.ok("subscribe receiver-1 --from now --position now --count 0");
     assert_eq!(grid.read("now"), grid.read("at"));
 }
 

@@ -2,9 +2,11 @@
 
 mod additions;
 mod append;
+mod beginnings;
 mod exec;
 mod folder;
 mod format;
+mod origin;
 mod position_file;
 mod pump;
 mod repeats;
@@ -15,13 +17,14 @@ mod stdout;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use rankcast_client::{Client, Endpoint, Position, Start, Subscriber, proto::Description};
+use rankcast_client::{Client, Endpoint, Subscriber};
 
 use self::{
     additions::Additions,
     exec::Exec,
     folder::Folder,
     format::Format,
+    origin::{End, Origin},
     position_file::{PositionFile, key},
     pump::Pump,
     repeats::Repeats,
@@ -42,11 +45,12 @@ pub struct Args {
     /// A stream to read [default: all that the receiver takes]
     #[arg(long = "stream", value_name = "STREAM")]
     streams: Vec<String>,
-    /// Where to start if no position is saved: oldest, now, or DEPLOYMENT/STREAM/NUMBER with a line for each stream
-    #[arg(long, value_name = "START", value_parser = origin, required_unless_present_any = ["position", "consumer"])]
+    /// Where to start if no position is saved: oldest, now, or DEPLOYMENT/STREAM/NUMBER with a line for each stream. With
+    /// --consumer or --position the default is oldest, and now needs --count 0
+    #[arg(long, value_name = "START", required_unless_present_any = ["position", "consumer"])]
     from: Option<Origin>,
     /// Resume after the last batch that was acknowledged under this name, which the receivers keep. Needs --exec or
-    /// --out. A new name starts at --from, or else at the oldest batch
+    /// --out
     // Off by default, as only you can name it. Turn it on wherever batches are acted on. See journal/consumers.md.
     #[arg(long, value_name = "NAME", conflicts_with = "position")]
     consumer: Option<String>,
@@ -61,8 +65,8 @@ pub struct Args {
     // commands matter. See journal/complete-or-timely.md.
     #[arg(long)]
     timely: bool,
-    /// Stop after this many batches
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    /// Stop after this many batches. With 0, only save where each stream begins
+    #[arg(long, value_name = "N")]
     count: Option<u64>,
     /// How to write batches to standard output
     #[arg(long, value_enum, default_value_t = Format::Text, ignore_case = true, conflicts_with_all = ["out", "exec"])]
@@ -98,65 +102,66 @@ pub struct Args {
 }
 
 impl Args {
-    /// Where a stream starts that has no position.
-    fn origin(&self) -> Option<&Origin> {
-        self.from.as_ref().or(self.consumer.as_ref().map(|_| &Origin::Oldest))
+    fn keeps_positions(&self) -> bool {
+        self.consumer.is_some() || self.position.is_some()
     }
-}
 
-#[derive(Clone)]
-enum Origin {
-    Oldest,
-    Now,
-    /// By [`key`].
-    At(BTreeMap<String, Position>),
-}
-
-fn origin(text: &str) -> Result<Origin, &'static str> {
-    match text.to_lowercase().as_str() {
-        "oldest" => Ok(Origin::Oldest),
-        "now" => Ok(Origin::Now),
-        _ => position_file::parse(text, "--from")
-            .ok()
-            .filter(|it| !it.is_empty())
-            .map(Origin::At)
-            .ok_or("write oldest, now or DEPLOYMENT/STREAM/NUMBER, with one line for each stream"),
+    /// Where a stream starts that has no position.
+    fn origin(&self) -> Origin {
+        let from = self.from.clone().unwrap_or_default();
+        Origin { others: from.others.or(self.keeps_positions().then_some(End::Oldest)), ..from }
     }
 }
 
 pub fn run(args: Args) -> Result<()> {
     let has_headers = args.out.is_some() || args.format == Format::Json;
     ensure!(has_headers || !args.headers, "--headers needs --out or --format json");
+    ensure!(
+        !args.keeps_positions() || args.origin().others != Some(End::Now) || args.count == Some(0),
+        "--from now is refused with --consumer or --position, as a start that finds its position lost would skip batches. \
+         Leave --from out. To begin at the newest batch, first run this command once with --from now --count 0"
+    );
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let file = args.position.as_deref().map(PositionFile::open).transpose()?;
     let mut repeats = file.as_ref().and_then(Repeats::open);
-    let sink = open_sink(&args, file.as_ref())?;
+    let sink = (args.count != Some(0)).then(|| open_sink(&args, file.as_ref())).transpose()?;
     // Standard error may go to the output, where an earlier line would have ended half a batch before its repair.
     if file.as_ref().is_some_and(|file| file.may_repeat) {
         repeats.iter_mut().for_each(Repeats::warn);
     }
+    if let Some(file) = file.as_ref().filter(|file| file.positions.is_empty() && args.from.is_none()) {
+        tracing::warn!(
+            "{} holds no position, so every stream starts at its oldest batch",
+            file.path.display()
+        );
+    }
     let stop = stop::signal(|| "stopped while the output was busy: the next start may repeat some".into())?;
     let shared = Arc::new(Shared { stopped: rankcast_service::stop_flag()?, ..Shared::default() });
     block_on(async {
-        let mut stop = std::pin::pin!(stop);
-        let (from, mut additions) = (args.origin(), None);
-        let (streams, others) = match from {
-            _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
-            Some(Origin::At(positions)) => {
-                (positions.values().map(|it| it.stream.clone()).collect(), Vec::new())
+        let (mut stop, origin, mut additions) = (std::pin::pin!(stop), args.origin(), None);
+        let [streams, others] = match &args.from {
+            _ if !args.streams.is_empty() => [args.streams.clone(), Vec::new()],
+            Some(Origin { positions, others: None }) => {
+                [positions.values().map(|it| it.stream.clone()).collect(), Vec::new()]
             }
             _ => {
-                let (node, others) = tokio::select! {
+                let taken = tokio::select! {
                     taken = streams_taken(&receivers, file.as_ref(), &args) => taken?,
                     () = &mut stop => return Ok(()),
                 };
-                additions = Some(Additions::watch(&receivers, &node, &others));
-                (node.streams, others)
+                additions = Some(Additions::watch(&receivers[0], taken.iter().flatten()));
+                taken
             }
         };
         let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
-            streams.into_iter().map(|stream| start(stream, file.as_ref(), from)).collect()
+            streams.into_iter().map(|stream| origin.start(stream, file.as_ref())).collect()
         });
+        let Some(sink) = sink else {
+            return tokio::select! {
+                saved = beginnings::save(receivers, starts?, args.consumer.as_deref(), file) => saved,
+                () = stop => bail!("stopped before every stream's beginning was saved"),
+            };
+        };
         let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers).passed(true);
         let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
         Pump::new(&args, subscriber, sink, file, repeats, shared).run(additions, stop).await
@@ -175,46 +180,37 @@ fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> 
     })
 }
 
-/// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before come beside its.
-/// It may take more too, which are read only if there is a start for them.
+/// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before come second.
+/// It may take more too, which a position file alone does not ask for.
 async fn streams_taken(
     receivers: &[Endpoint],
     file: Option<&PositionFile>,
     args: &Args,
-) -> Result<(Description, Vec<String>)> {
+) -> Result<[Vec<String>; 2]> {
     let mut failures = Vec::new();
     for receiver in receivers {
         let ask = async {
             let mut client = Client::connect(receiver).await?;
-            let read = match &args.consumer {
+            let mut read = match &args.consumer {
                 _ if failures.is_empty() => Vec::new(),
                 Some(name) => client.consumer(name).await?.unwrap_or_default().acknowledged,
                 None => file.iter().flat_map(|file| file.positions.values().cloned()).collect(),
             };
-            anyhow::Ok((client.describe().await?, Vec::from_iter(read.into_iter().map(|it| it.stream))))
+            read.extend(args.origin().positions.into_values());
+            let read = BTreeMap::from_iter(read.into_iter().map(|it| (key(&it.stream), it.stream)));
+            anyhow::Ok((client.describe().await?, Vec::from_iter(read.into_values())))
         };
         let Ok((mut node, mut read)) = ask.await.map_err(|error| failures.push(error.to_string())) else {
             continue;
         };
         ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
         let is_among = |all: &[String], stream: &String| all.iter().any(|it| key(it) == key(stream));
-        if args.origin().is_none() && node.streams.iter().any(|stream| is_among(&read, stream)) {
+        let has_file_alone = args.from.is_none() && file.is_some();
+        if has_file_alone && node.streams.iter().any(|stream| is_among(&read, stream)) {
             node.streams.retain(|stream| is_among(&read, stream));
         }
         read.retain(|stream| !is_among(&node.streams, stream));
-        return Ok((node, read));
+        return Ok([node.streams, read]);
     }
     bail!("{}", failures.join("\n"))
-}
-
-fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
-    let given = if let Some(Origin::At(positions)) = from { Some(positions) } else { None };
-    let position =
-        saved.map(|file| &file.positions).into_iter().chain(given).find_map(|it| it.get(&key(&stream)));
-    Ok(match (position, from) {
-        (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
-        (None, Some(Origin::Oldest)) => Start::Oldest(stream),
-        (None, Some(Origin::Now)) => Start::Now(stream),
-        _ => bail!("stream {stream} has no position yet: add --from oldest or --from now"),
-    })
 }

@@ -3,16 +3,16 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::SeqCst},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
-use rankcast_client::{Event, Kind, Position, State, Subscriber};
+use rankcast_client::{Event, Kind, Position, Subscriber};
 use tokio::{task::JoinSet, time};
 
 use super::{
-    Args, Origin,
-    additions::{Addition, Additions},
+    Args,
+    additions::Additions,
     format::Format,
     position_file::PositionFile,
     repeats::Repeats,
@@ -24,8 +24,6 @@ use super::{
 const SAVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
 const LAST_BATCHES: u64 = 64;
-/// A receiver that was away has the latest topology, and this run has seen that, so long after it hears a source.
-pub const TO_CATCH_UP: Duration = Duration::from_secs(3);
 
 pub struct Pump<'a> {
     args: &'a Args,
@@ -33,8 +31,6 @@ pub struct Pump<'a> {
     sink: Arc<dyn Sink>,
     file: Option<PositionFile>,
     repeats: Option<Repeats>,
-    /// When a source was first heard.
-    heard: Option<Instant>,
     shared: Arc<Shared>,
     /// The records that wait for the sink, and their size.
     group: (Vec<Record>, usize),
@@ -64,7 +60,6 @@ impl<'a> Pump<'a> {
             sink,
             file,
             repeats,
-            heard: None,
             shared,
             group,
             records,
@@ -132,7 +127,7 @@ impl<'a> Pump<'a> {
                 // Linux reports a failed write to the disk only once, so no later save may pass it.
                 saved = join(&mut self.saving), if !self.saving.is_empty() => saved.inspect_err(|_| self.file = None)?,
                 _ = saves.tick(), if self.saving.is_empty() && self.group.0.is_empty() => self.must_save = true,
-                Some(added) = async { additions.as_mut()?.next().await } => added.into_iter().for_each(|it| self.add(it)),
+                Some(added) = async { additions.as_mut()?.next().await } => self.add(added)?,
                 event = next, if left > 0 => {
                     left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
                     end = event.map_err(Into::into).and_then(|event| self.accept(event));
@@ -147,24 +142,18 @@ impl<'a> Pump<'a> {
         end
     }
 
-    fn add(&mut self, Addition { stream, is_new }: Addition) {
-        // Until then, a stream that is new to the receiver may be older than this run.
-        let is_current = self.heard.is_some_and(|heard| heard.elapsed() >= TO_CATCH_UP);
-        let from = if is_new && is_current { Some(&Origin::Oldest) } else { self.args.origin() };
-        match super::start(stream, self.file.as_ref(), from) {
-            Ok(start) => self.subscriber.add([start]),
-            Err(cause) => tracing::warn!("the receiver takes a stream that is not read, as {cause}"),
-        }
+    fn add(&mut self, streams: Vec<String>) -> Result<()> {
+        let origin = self.args.origin();
+        let starts = streams.into_iter().map(|stream| origin.start(stream, self.file.as_ref()));
+        self.subscriber.add(starts.collect::<Result<Vec<_>>>()?);
+        Ok(())
     }
 
     fn accept(&mut self, mut event: Event) -> Result<()> {
         if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
             batch.stale = !batch.is_fresh(max_age);
         }
-        if matches!(event.kind, Kind::State(State::Live | State::Behind)) {
-            self.heard.get_or_insert_with(Instant::now);
-        }
-        let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
+        let is_kept = self.args.keeps_positions();
         let moves = matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_))
             && (is_kept || self.args.format == Format::Json);
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
@@ -178,7 +167,7 @@ impl<'a> Pump<'a> {
             fresh_until =
                 limit.zip(batch.age).map(|(limit, age)| as_of.saturating_add(limit.saturating_sub(age)));
         }
-        // A crash before the first save would let `--from now` skip all until the restart.
+        // A start after a crash is then told of all that has expired meanwhile, and knows that this stream may repeat.
         if let (Kind::Begin(position), Some(file)) = (&event.kind, &mut self.file) {
             file.set(position.clone());
             self.must_save = true;
