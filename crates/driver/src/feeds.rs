@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Format, Role, StreamId};
+use rankcast_topology::{Role, StreamId};
 use rankcast_wire::{Identity, Lane};
 
 use crate::{Host, Placement};
@@ -15,8 +15,6 @@ const FILLS: usize = 10;
 pub(crate) struct Feeds {
     /// Each one's declared bytes a second.
     loads: BTreeMap<StreamId, usize>,
-    /// Earlier releases know no grants.
-    may_grant: bool,
 }
 
 impl Feeds {
@@ -25,7 +23,7 @@ impl Feeds {
         let runs = |id| is_fed && mesh.carries(*node, id) && placement.worker(Lane::Stream(id)) == worker;
         let streams = mesh.streams.iter().filter(|&(&id, _)| runs(id));
         let loads = streams.map(|(&id, stream)| (id, stream.rate as usize * stream.batch_bytes as usize));
-        Self { loads: loads.collect(), may_grant: mesh.format >= Format::Five }
+        Self { loads: loads.collect() }
     }
 
     /// What piles up before an overloaded node has gone without its feeds: about half a second of coded packets.
@@ -35,7 +33,7 @@ impl Feeds {
 
     /// The bytes of a stream that a neighbour may have on their way, if that is worth a limit.
     pub fn credit<O>(&self, stream: StreamId, host: &dyn Host<O>) -> Option<usize> {
-        let &load = self.loads.get(&stream).filter(|_| self.may_grant)?;
+        let &load = self.loads.get(&stream)?;
         Some(host.socket_room(self.loads.len()).max(LEAST_CREDIT)).filter(|room| load >= FILLS * room)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use rankcast_topology::{Format, NodeId, Sample, StreamId, StreamKeys, Verified};
+use rankcast_topology::{NodeId, Sample, StreamId, StreamKeys, Verified};
 use rankcast_wire::{
     Addressees, Attestation, Batch, Flight, FlightHeader, Generation, Hashed, Packer, Time, api::Publish,
     batch_hash,
@@ -22,7 +22,7 @@ static MESH: LazyLock<rankcast_topology::Mesh> =
 
 /// Every third batch is sealed.
 static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
-    let (mesh, mut packer) = (Sample::new().stream("s", &["r"]).mesh(), Packer::new(Format::Five));
+    let (mesh, mut packer) = (Sample::new().stream("s", &["r"]).mesh(), Packer::default());
     for nth in 0..BATCHES {
         let batch = Hashed::new(Publish {
             publisher: format!("p{}", nth % 2),

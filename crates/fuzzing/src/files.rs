@@ -79,7 +79,7 @@ fn with_a_past(format: Format) -> (Mesh, Draft) {
 
 /// The versions in force that an input is offered to.
 static EARLIER: LazyLock<[Mesh; 2]> =
-    LazyLock::new(|| [Format::Four, Format::Five].map(|format| with_a_past(format).0));
+    LazyLock::new(|| [Format::Six, Format::Seven].map(|format| with_a_past(format).0));
 
 pub fn topology_seeds() -> Vec<Vec<u8>> {
     let small = small();
@@ -95,7 +95,7 @@ pub fn topology_seeds() -> Vec<Vec<u8>> {
         let next = draft.sign(Some(&first), &Sample::key("operator")).expect("the sample is valid");
         [draft.to_toml().into_bytes(), encode(next.signed()).to_vec(), encode(&**next).to_vec()]
     };
-    let later = [Format::Four, Format::Five].into_iter().flat_map(later);
+    let later = [Format::Six, Format::Seven].into_iter().flat_map(later);
     [small, unusual, sample()].into_iter().flat_map(forms).chain(later).collect()
 }
 

@@ -1,4 +1,4 @@
-//! A monitor's record of each batch, and of when each receiver had it. It needs topology format 5.
+//! A monitor's record of each batch, and of when each receiver had it.
 //!
 //! The monitor's [`Historian`] does all the asking, so other nodes keep nothing for it but a ring in memory, and one
 //! that has been away asks for what it missed. Each question and its answer follow a route that the monitor picks.

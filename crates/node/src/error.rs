@@ -37,9 +37,10 @@ pub enum Error {
     KeyNotInTopology { name: String, version: u64, key: PublicKey },
     /// The topology has a format that only earlier releases run.
     #[error(
-        "topology version {version} has format {format}, and this release runs formats 4 and 5. \
-         To keep the mesh running, put release 0.4.0 on every node and apply `format = 4` first. \
-         Or stop every node, set `format = 5` in topology.toml, run `rankcast topology sign`, and copy topology.signed to each"
+        "topology version {version} has format {format}, and this release runs formats 6 and 7. \
+         To keep the mesh running, put release 0.6.0 on every node, merge any fork, apply `format = 6` with `--all`, and \
+         wait for `keep_s`. Or let subscribers finish, stop every node, set `format = 7` in topology.toml, \
+         run `rankcast topology sign`, and copy topology.signed to each"
     )]
     OldFormat { version: u64, format: u8 },
     /// Another process runs this folder.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU8, thread::available_parallelism};
 
 use rankcast_driver::{BACKLOG_BYTES, Placement};
-use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Role, Stream, StreamId};
+use rankcast_topology::{LinkId, Mesh, NodeId, Role, Stream, StreamId};
 use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
@@ -15,9 +15,7 @@ const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
 const SENT_BYTES_A_THREAD: u64 = 2_000_000_000;
-/// Under N-1 a relay opens a second feed, and on a ring mixes twice. That is the work of sending on this many links.
-const SECOND_PATH_LINKS: u64 = 5;
-/// The same for a source's hashing and cutting of batches for its log.
+/// A source's hashing and cutting of batches for its log is the work of sending on this many links.
 const LOG_LINKS: u64 = 2;
 
 pub(crate) fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
@@ -55,11 +53,7 @@ fn outbound(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = LinkId> {
 /// can bring a plan that asks for it.
 fn most_links_of_work(mesh: &Mesh, node: NodeId) -> u64 {
     let own = if mesh.nodes[&node].role == Role::Source { LOG_LINKS } else { 0 };
-    outbound(mesh, node).count() as u64 + if has_second_paths(mesh) { SECOND_PATH_LINKS } else { own }
-}
-
-fn has_second_paths(mesh: &Mesh) -> bool {
-    mesh.plan == PlanKind::NMinusOne && mesh.format < rankcast_topology::Format::Five
+    outbound(mesh, node).count() as u64 + own
 }
 
 /// The least socket buffer that rides out an ordinary hiccup: about 6 ms of traffic.
@@ -214,20 +208,15 @@ mod tests {
 
     #[test]
     fn a_busy_streams_worker_leaves_seals_to_others() {
-        let place = |plan, name| {
+        let place = |name| {
             let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 7_000);
-            sample.draft.format = Some(rankcast_topology::Format::Four);
+            sample.draft.streams[0].rate = 7_000;
             let mesh = sample.mesh();
             let node = mesh.node_named(name).unwrap();
             let threads = NonZeroU8::new(2 + default_senders(&mesh, node) as u8);
             let (placement, lane) = (super::place(&mesh, node, threads), Lane::Stream(StreamId(0)));
             (placement.worker(lane), placement.senders.len())
         };
-        assert_eq!(place(PlanKind::Lean, "r"), (1, 0));
-        assert_eq!(place(PlanKind::NMinusOne, "r"), (2, 1));
-        for plan in [PlanKind::Lean, PlanKind::NMinusOne] {
-            assert_eq!(place(plan, "s"), (2, 4));
-        }
+        assert_eq!([place("r"), place("s")], [(1, 0), (2, 4)]);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
-use rankcast_topology::{Format, NodeId};
+use rankcast_topology::NodeId;
 
 use crate::{
     Conditions, Feed, Sink, Stage, StageId, copy_order,
@@ -67,17 +67,12 @@ struct Trial<'a> {
 
 impl Containment {
     /// `loads` are the stream's, in all its turns.
-    pub fn new(
-        ground: &Ground,
-        (layout, loads): (&Layout, &[f64]),
-        conditions: &Conditions,
-        format: Format,
-    ) -> Self {
+    pub fn new(ground: &Ground, (layout, loads): (&Layout, &[f64]), conditions: &Conditions) -> Self {
         let trial = Trial { ground, layout, conditions };
         let by_mixing = trial.run(|_| false);
         let (mut barred, mut cramped) = (BTreeSet::new(), BTreeMap::new());
         loop {
-            let outputs = trial.run(|stage| format >= Format::Five && !barred.contains(&stage));
+            let outputs = trial.run(|stage| !barred.contains(&stage));
             let before = barred.len();
             let last_copier = |feeds: &[Feed]| {
                 feeds

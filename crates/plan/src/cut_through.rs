@@ -3,7 +3,7 @@
 //! Each part costs its own wake-ups, so only long paths do it. They can then have larger flights, which pay for that.
 //! See journal/cut-through.md.
 
-use rankcast_topology::{Format, Topology};
+use rankcast_topology::Topology;
 
 use crate::{Feed, Plan, Stage};
 
@@ -20,8 +20,7 @@ impl Stage {
             let link = feed.link.and_then(|link| topology.links.get(&link));
             !feed.has_top_ups() && link.is_some_and(|link| link.ends.iter().all(|end| end.capacity.is_none()))
         };
-        topology.format >= Format::Five
-            && (topology.code.n()..Self::DECODE.into()).contains(&self.need.into())
+        (topology.code.n()..Self::DECODE.into()).contains(&self.need.into())
             && Feed::usual(&self.feeds).map(is_roomy).eq([true])
     }
 }

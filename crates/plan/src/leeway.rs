@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Format, Topology, USUAL_WITHIN_MS};
+use rankcast_topology::{Topology, USUAL_WITHIN_MS};
 
 use crate::{Feed, Plan};
 
@@ -47,7 +47,7 @@ impl Leeway {
         let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
         Self {
             ample: (AMPLE_BATCHES * within_ms / USUAL_WITHIN_MS) as usize,
-            narrow: topology.format >= Format::Five && plans.iter().all(Plan::suits_narrow_flights),
+            narrow: plans.iter().all(Plan::suits_narrow_flights),
             slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
             per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
         }

@@ -3,13 +3,13 @@
 //! Any n stirred packets are as good as n of a dense mix. Fewer are not: two parents' would overlap, where a child needs
 //! them to add up.
 
-use rankcast_topology::{Format, Topology};
+use rankcast_topology::Topology;
 
 use crate::{Feed, Sink, Stage, StageId};
 
 /// The stages from which every child takes the whole rank, and takes it from no other parent.
 pub(crate) fn stirrers(topology: &Topology, stages: &[Stage], sinks: &[Sink]) -> Vec<StageId> {
-    let mut stirs = vec![topology.format >= Format::Five; stages.len()];
+    let mut stirs = vec![true; stages.len()];
     for feeds in stages.iter().map(|stage| &stage.feeds).chain(sinks.iter().map(|sink| &sink.feeds)) {
         let is_sole = Feed::usual(feeds).count() == 1;
         for feed in feeds {

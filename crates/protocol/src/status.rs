@@ -121,7 +121,7 @@ pub struct NodeStatus {
     /// The kinds of alarm that it raised in the last ten minutes.
     #[serde(default)]
     pub alarms: Vec<String>,
-    /// From a source or a keeper, under format 5: who keeps and writes its log.
+    /// From a source or a keeper: who keeps and writes its log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log: Option<Log>,
 }

@@ -1,4 +1,4 @@
-//! What travels under [`rankcast_wire::Topic::Receipt`]. It needs topology format 5.
+//! What travels under [`rankcast_wire::Topic::Receipt`].
 
 use std::ops::Range;
 

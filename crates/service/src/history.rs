@@ -12,7 +12,7 @@ use rankcast_client::proto::{self, batch_record, history_reach};
 use rankcast_history::{Had, Record, Wanted, segment::PREFIX};
 use rankcast_node::{Handle, folder::DATA};
 use rankcast_protocol::status::State;
-use rankcast_topology::{Format, Role, Stream, StreamId, majority_of};
+use rankcast_topology::{Role, Stream, StreamId, majority_of};
 use rankcast_wire::Seq;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -121,8 +121,6 @@ async fn search(
             "{} is not a monitor; ask one that is",
             mesh.node_name(node.node())
         )));
-    } else if mesh.format < Format::Five {
-        return Err(Status::failed_precondition("the history needs `format = 5` in the topology"));
     }
     let _turn =
         turns.try_acquire().map_err(|_| Status::unavailable("this monitor is busy with other searches"))?;

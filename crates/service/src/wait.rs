@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, wait_reply::Failure};
 use rankcast_node::{Handle, consumers};
-use rankcast_topology::{Directory, Format, Mesh, StreamId};
+use rankcast_topology::{Directory, Mesh, StreamId};
 use rankcast_wire::{
     Addressees, Lane,
     api::{Answer, Request},
-    receipt::{NEEDS_FORMAT_5, Reply, Wait, Waited},
+    receipt::{Reply, Wait, Waited},
 };
 use tonic::{Status, Streaming};
 
@@ -45,9 +45,6 @@ fn read(
     roster: Roster,
 ) -> Result<(StreamId, Wait), String> {
     let stream = own_stream(node, &request.stream).map_err(|status| status.message().to_owned())?;
-    if mesh.format < Format::Five {
-        return Err(NEEDS_FORMAT_5.into());
-    }
     if !request.badges.is_empty() {
         let who = present_names(mesh, &request.who, &request.badges, roster)?;
         if request.sent_to == request.who {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Format, MAX_BATCH_BYTES, Stream, Topology};
+use crate::{MAX_BATCH_BYTES, Stream, Topology};
 
 /// The longest batch that shares a generation. Three fit in one. Sharing costs a copy and a second hash, and would save a
 /// larger batch under a fifth of its bytes on a link.
@@ -35,7 +35,7 @@ impl Topology {
     /// The flight of a stream at `rate`, if its batches are small and come too quickly to travel alone.
     pub fn bundled_flight(&self, stream: &Stream, rate: u32) -> Option<BundledFlight> {
         let (batches, len) = ((flight_gap(rate) * rate).as_secs() as usize, stream.batch_bytes as usize);
-        (self.format >= Format::Five && batches > 1 && len <= MAX_BUNDLED_BYTES).then(|| {
+        (batches > 1 && len <= MAX_BUNDLED_BYTES).then(|| {
             let each = MAX_BATCH_BYTES / (len + RECORD_BYTES);
             let batches = batches.min(USUAL_GENERATIONS * each);
             let generations = batches.div_ceil(each);

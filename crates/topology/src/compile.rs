@@ -37,12 +37,7 @@ impl Draft {
         let known = before.clone().flat_map(|t| &t.nodes).map(|(id, node)| (&node.name, id.0));
         let format =
             self.format.unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE)));
-        if format < Format::Five && previous.is_some_and(Topology::records_badges) {
-            let cause = "it must be 5 or 6, or receivers that have had new keys would miss batches that are addressed to them. \
-                         If format 6 was signed and never applied, move the version in force from history/ over topology.signed";
-            return Err(Mistake::at("format", None)(cause.into()));
-        }
-        let named = before.clone().filter(|_| format >= Format::Six).flat_map(|t| self.new_log_members(t));
+        let named = before.clone().flat_map(|t| self.new_log_members(t));
         let known = known.chain(named.map(|(id, name)| (name, id.0)));
         let nodes = Names::assign("node", self.nodes.iter().map(|n| &n.name), known, unused.0.0, MAX_NODES)?;
         let known = before.clone().flat_map(|t| &t.links).map(|(id, link)| (&link.name, id.0));
@@ -114,9 +109,8 @@ impl Draft {
                 .into_iter()
                 .for_each(|group| topology.extensions.groups.entry(group).or_default().push(id));
         }
-        let newest = if topology.format >= Format::Five { Failover::Auto } else { Failover::Manual };
         topology.extensions.failover =
-            self.failover.unwrap_or(previous.map_or(newest, |it| it.extensions.failover));
+            self.failover.unwrap_or(previous.map_or(Failover::Auto, |it| it.extensions.failover));
         let orders = streams.entries(
             &self.streams,
             |id| StreamId(id as u8),
@@ -143,7 +137,7 @@ impl Draft {
             },
         )?;
         topology.extensions.keeping =
-            keeping.into_iter().filter(|(_, it)| it.matters_in(topology.format)).collect();
+            keeping.into_iter().filter(|(_, it)| *it != crate::Keeping::default()).collect();
         let within =
             streams.entries(&self.streams, |id| StreamId(id as u8), |stream| Ok(stream.within_ms))?;
         topology.extensions.within_ms = within

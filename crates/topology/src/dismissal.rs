@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, net::SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, Format, NodeId, Operators, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified,
+    DeploymentId, NodeId, Operators, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified,
 };
 
 /// Every source of eight streams with all their standbys, in about 20 kB.
@@ -119,17 +119,16 @@ impl Topology {
     }
 }
 
-/// Carries dismissals on from `previous`, and adds its sources that have gone, if the format has room.
+/// Carries dismissals on from `previous`, and adds its sources that have gone.
 pub fn inherit(topology: &mut Topology, previous: &Topology) {
     let mut seen = BTreeSet::from_iter(topology.dismissible().map(|source| source.key));
     let oldest_first =
         Vec::from_iter(previous.extensions.dismissed.iter().cloned().chain(previous.dismissible()));
-    let latest =
-        oldest_first.into_iter().rev().filter(|it| topology.format >= Format::Five && seen.insert(it.key));
+    let latest = oldest_first.into_iter().rev().filter(|it| seen.insert(it.key));
     let mut dismissed = Vec::from_iter(latest.take(MAX_DISMISSED));
     dismissed.reverse();
     let keys = topology.dismissible().map(|it| it.key).chain(dismissed.iter().map(|it| it.key));
-    let keys = BTreeSet::from_iter(keys.filter(|_| topology.format >= Format::Six));
+    let keys = BTreeSet::from_iter(keys);
     topology.extensions.dismissed = dismissed;
     topology.record_source_links(previous);
     topology.extensions.source_links.retain(|key, _| keys.contains(key));

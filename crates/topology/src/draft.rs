@@ -42,7 +42,7 @@ pub struct Draft {
     // the fixes that change what crosses the mesh, so turn it on once every node is upgraded.
     // See journal/operations.md.
     pub format: Option<Format>,
-    /// Who replaces a failed writer: as in the version before, or `auto` for a first version of format 5.
+    /// Who replaces a failed writer: as in the version before, or `auto` for a first version.
     #[serde(default, deserialize_with = "text::some_word")]
     pub failover: Option<crate::Failover>,
     /// The streams.

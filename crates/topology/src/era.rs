@@ -46,7 +46,7 @@ impl Topology {
     /// stream begins at a number that the hash of its order and its keepers chooses.
     fn record_era_offsets(&mut self, previous: &Self) {
         let mut offsets = previous.extensions.era_offsets.clone();
-        for (&id, stream) in self.streams.iter().filter(|_| self.format >= Format::Six) {
+        for (&id, stream) in &self.streams {
             let founders = Vec::from_iter(self.order(id).into_iter().flat_map(|it| it.seats.keys().copied()));
             if previous.streams.get(&id).is_some_and(|before| before.era < stream.era)
                 && (offsets.iter().any(|it| it.0 == id) || self.has_other_founders(previous, id, &founders))

@@ -43,7 +43,7 @@ impl Format {
     /// What a new deployment gets.
     pub const NEWEST: Self = Self::Seven;
     /// The oldest that nodes run. Earlier ones are still read, for the proofs and headers that name them.
-    pub const OLDEST_LIVE: Self = Self::Four;
+    pub const OLDEST_LIVE: Self = Self::Six;
 }
 
 /// What only format 5 can say. Its fields are tagged, so a new one needs only a default.
@@ -264,7 +264,7 @@ mod tests {
         });
         let bytes = postcard::to_stdvec(&one).unwrap();
         let ending_in = |end: &[u8]| read(&[&bytes, end].concat());
-        assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[7])], [Some(one), Some(four), None]);
+        assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[8])], [Some(one), Some(four), None]);
     }
 
     #[test]
@@ -273,10 +273,13 @@ mod tests {
             let draft = crate::Draft { format, failover, ..Sample::new().stream("s", &["r"]).draft };
             draft.compile(previous, Sample::key("operator").public())
         };
-        let old = version(Some(Format::Four), None, None).unwrap();
-        let upgraded = version(Some(Format::Five), None, Some(&old)).unwrap();
+        let old = Topology {
+            format: Format::Four,
+            extensions: Extensions::default(),
+            ..version(None, None, None).unwrap()
+        };
+        let upgraded = version(None, None, Some(&old)).unwrap();
         let asked = version(None, Some(Failover::Auto), Some(&upgraded)).unwrap();
-        assert!(version(None, Some(Failover::Auto), Some(&old)).unwrap_err().cause.contains("format = 5"));
         let all = [version(None, None, None).unwrap(), old, upgraded, asked];
         assert_eq!(all.map(|it| it.extensions.failover == Failover::Auto), [true, false, false, true]);
     }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Format, NodeId, Role, StreamId, Topology, draft, validate};
+use crate::{NodeId, Role, StreamId, Topology, draft, validate};
 
 /// Stands for every receiver that takes a stream.
 const ALL: &str = "all";
@@ -50,7 +50,7 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
                 .eq(now.filter(|&id| topology.carries(id, stream)))
         });
         Some((stream, if has_changed { topology.version } else { previous.grouped_since(stream) }))
-            .filter(|&(_, version)| version > 0 && topology.format >= Format::Five)
+            .filter(|&(_, version)| version > 0)
     };
     topology.extensions.regrouped = topology.streams.keys().filter_map(since).collect();
 }

@@ -40,7 +40,7 @@ pub struct Identities {
     /// The receivers that have been given another receiver's key, each with the last version that did so.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     replaced: BTreeMap<NodeId, u64>,
-    /// Its format is 5, and has been 6. Badges are still recorded, for the batches of that time.
+    /// Release 0.6.0 set this where it lowered the format to 5. It is only read, as a part of the hash of such a version.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_lowered: bool,
     /// In the stand-in for a merge: the nodes of both sides.
@@ -72,14 +72,9 @@ impl Topology {
         Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
     }
 
-    /// Whether some receiver's badge is not the start of its present key.
-    pub(crate) fn records_badges(&self) -> bool {
-        !self.extensions.identities.badges.is_empty()
-    }
-
-    /// From format 6: whether a receiver has ever been removed or renamed.
+    /// Whether a receiver has ever been removed or renamed.
     pub fn has_former_receivers(&self) -> bool {
-        self.format >= Format::Six && !self.extensions.identities.former.is_empty()
+        !self.extensions.identities.former.is_empty()
     }
 
     /// Its receivers, by their badges.
@@ -181,8 +176,7 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
     let (mut before, mut now) = (previous.receiving_members(), topology.receiving_members());
     let Identities { left_out, merged, .. } = &previous.extensions.identities;
     let keys = BTreeMap::from_iter(now.iter().map(|member| (member.name.clone(), member.key)));
-    let candidates =
-        before.iter().filter(|_| !merged.is_empty() && topology.format >= Format::Five).chain(left_out);
+    let candidates = before.iter().filter(|_| !merged.is_empty()).chain(left_out);
     let still_out =
         candidates.filter(|it| !keys.contains_key(&it.name)).take(MAX_LEFT_OUT).cloned().collect();
     before.extend(left_out.iter().filter(|it| keys.get(&it.name) == Some(&it.key)).cloned());
@@ -191,19 +185,11 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         note_former(&mut former, member.id, Some(member.badge));
     }
     pass_badges(&before, &mut now, former.values().flatten().copied());
-    let was_badged = previous.format >= Format::Six || previous.extensions.identities.is_lowered;
-    let is_lowered = was_badged && topology.format == Format::Five;
-    let is_recorded =
-        |member: &&Member| (member.is_badged || is_lowered) && member.badge != Badge::of(member.key.0);
-    // Below format 6 new batches have only ids, so those that are in use must count.
-    let has_room = |(_, id): &(NodeId, NodeId)| {
-        topology.format >= Format::Six
-            || (topology.format == Format::Five && !topology.nodes.contains_key(id))
-    };
+    let is_recorded = |member: &&Member| member.badge != Badge::of(member.key.0);
     topology.extensions.identities = Identities {
-        is_lowered,
+        is_lowered: false,
         badges: now.iter().filter(is_recorded).map(|member| (member.id, member.badge)).collect(),
-        doubtful: doubts(&now, &before).into_iter().filter(has_room).collect(),
+        doubtful: doubts(&now, &before),
         retired: previous.named_ids().filter(|id| !topology.nodes.contains_key(id)).collect(),
         former,
         left_out: still_out,
@@ -223,7 +209,7 @@ fn replacements(topology: &Topology, before: &[Member], now: &[Member]) -> BTree
         (named, keyed) => named.into_iter().chain(keyed).map(|it| it.replaced_in).max().unwrap_or(0),
     };
     let versions = now.iter().map(|member| (member.id, version(member)));
-    versions.filter(|&(_, version)| version > 0 && topology.format >= Format::Five).collect()
+    versions.filter(|&(_, version)| version > 0).collect()
 }
 
 fn note_former(former: &mut BTreeMap<NodeId, Option<Badge>>, id: NodeId, badge: Option<Badge>) {

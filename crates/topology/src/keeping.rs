@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, Stream, StreamId, Topology};
+use crate::{Stream, StreamId, Topology};
 
 /// What a keeper stores beside a batch that has a flight to itself: the signed header, its place in a checkpoint,
 /// and the keeper's state at each sync.
@@ -34,14 +34,6 @@ pub struct Keeping {
     pub rivals_expire_before: u64,
 }
 
-impl Keeping {
-    /// Whether a topology of this format behaves otherwise for it. Earlier formats keep nothing longer.
-    pub(crate) fn matters_in(self, format: Format) -> bool {
-        self != Self::default()
-            && (format >= Format::Five || self.seconds != Some(0) || self.expire_before.is_some())
-    }
-}
-
 /// What a keeper may fill, if its log and the free room on its disk come to `room`. It leaves a tenth to others.
 pub fn usable_room(room: u64) -> u64 {
     room - room / 10
@@ -67,8 +59,7 @@ impl Topology {
     /// How long after its acknowledgement a stream's batch is kept, where there is room. It is at least the retention time.
     pub fn keep(&self, stream: StreamId) -> Duration {
         let seconds = self.keeping(stream).seconds.unwrap_or(DEFAULT_KEEP_S);
-        // Release 0.4.0 takes all that is kept for one retention time's worth, and would misjudge the stream's rate.
-        self.retention.max(Duration::from_secs(if self.format >= Format::Five { seconds.into() } else { 0 }))
+        self.retention.max(Duration::from_secs(seconds.into()))
     }
 
     /// The number below which operators have expired a stream's batches, whatever their age.
@@ -108,7 +99,7 @@ impl Topology {
         }
         let longest = (MAX_RETAINED_BATCHES / u64::from(stream.rate.max(1)))
             .max(crate::draft::defaults::retention_s().into());
-        if self.format >= Format::Five && self.retention.as_secs() > longest {
+        if self.retention.as_secs() > longest {
             return Err(format!(
                 "at its rate, a keeper's memory allows a retention_s of {longest} at most. To keep batches for \
                  longer, raise the stream's keep_s and keep_mb, which take no memory"
@@ -140,16 +131,6 @@ mod tests {
         assert_eq!(heavy.kept_for(STREAM, 0), heavy.retention);
         let light = compiled(|draft| draft.streams[0].rate = 30).unwrap();
         assert_eq!(light.kept_for(STREAM, u64::MAX).as_secs(), 600);
-    }
-
-    #[test]
-    fn format_4_keeps_batches_for_the_retention_time_alone() {
-        let at_four = |keep_s| {
-            compiled(|draft| (draft.format, draft.streams[0].keep_s) = (Some(Format::Four), keep_s))
-                .map(|topology| topology.keep(STREAM).as_secs())
-        };
-        assert_eq!([at_four(None), at_four(Some(0))], [Ok(45), Ok(45)]);
-        assert!(at_four(Some(600)).unwrap_err().contains("format = 5"));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Format, NodeId, StreamId, Topology};
+use crate::{NodeId, StreamId, Topology};
 
 impl Topology {
     /// The streams that a node may have signed for earlier. Format 4 forgets one with the stream, or with the node's key.
@@ -23,8 +23,6 @@ impl Topology {
         let has_left =
             |&(node, id): &_| self.nodes.contains_key(&node) && self.source_key(id, node).is_none();
         let left: BTreeSet<_> = sent.chain(earlier.former_sources()).filter(has_left).collect();
-        if self.format >= Format::Five {
-            self.extensions.left.extend(left);
-        }
+        self.extensions.left.extend(left);
     }
 }

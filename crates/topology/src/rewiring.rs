@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, End, Format, Link, LinkId, Mesh, NodeId, Topology, is_stand_in, take_decoded};
+use crate::{DeploymentId, End, Link, LinkId, Mesh, NodeId, Topology, is_stand_in, take_decoded};
 
 /// The links that a node has had, as it saves them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
             .moved_from
             .get(&end.address)
             .copied())?;
-        (topology.format >= Format::Six && !is_stand_in(from)).then_some((end.address, from))
+        (!is_stand_in(from)).then_some((end.address, from))
     };
     topology.extensions.moved_from = ends.filter_map(origin).collect();
 }

@@ -115,7 +115,12 @@ impl Sample {
         let mesh = live.sign(previous, &operator).expect("the sample is valid");
         match stored {
             Some(format) => {
-                Mesh::new(Verified::sign(Topology { format, ..Topology::clone(&mesh) }, &operator))
+                let extensions =
+                    if format < Format::Five { Default::default() } else { mesh.extensions.clone() };
+                Mesh::new(Verified::sign(
+                    Topology { format, extensions, ..Topology::clone(&mesh) },
+                    &operator,
+                ))
             }
             None => mesh,
         }

@@ -7,8 +7,7 @@ use std::{
 };
 
 use crate::{
-    Code, Extensions, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId,
-    Topology,
+    Code, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId, Topology,
 };
 
 /// A batch that waited longer for company would look to its publisher as if the log had halted.
@@ -70,12 +69,7 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
     require!(
         topology.format >= Format::OLDEST_LIVE,
         Place::Key("format"),
-        "format must be 4, 5 or 6, as no node runs an earlier one"
-    );
-    require!(
-        topology.format >= Format::Five || topology.extensions == Extensions::default(),
-        Place::Key("format"),
-        "this version says what only `format = 5` can: raise that once every node runs release 0.5.0"
+        "format must be 6 or 7, as no node runs an earlier one"
     );
     require!(
         topology.format >= Format::Seven || topology.extensions.resources.is_empty(),
@@ -189,12 +183,6 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
             let dials_out = receives(near)
                 && is_unicast(far.address)
                 && near.address == crate::stand_in(near.node, far.address);
-            require!(
-                !dials_out || topology.format >= Format::Five,
-                at,
-                "give {} an `address`: a receiver can do without one only under `format = 5`",
-                topology.node_name(near.node)
-            );
             require!(
                 dials_out || is_unicast(near.address),
                 at,

@@ -64,7 +64,7 @@ fn a_burst_is_signed_under_format_3_and_refused_under_earlier_ones() {
     assert_eq!(bursts, [vec![1; at], vec![8]].concat());
 
     bursty.draft.format = Some(Format::Two);
-    assert!(refusal(&bursty, None).contains("must be 4, 5 or 6"));
+    assert!(refusal(&bursty, None).contains("must be 6 or 7"));
     bursty.draft.links[at].burst = Some(0.0);
     assert!(refusal(&bursty, None).contains("must be from 1 to 255"));
 }
@@ -178,7 +178,7 @@ fn era_of(mesh: &Mesh, name: &str) -> u16 {
 
 #[test]
 fn a_name_that_is_given_again_gets_numbers_that_it_never_had() {
-    let formats = [Format::Four, Format::Five];
+    let formats = [Format::Six, Format::Seven];
     for (before, after) in formats.into_iter().flat_map(|before| formats.map(|after| (before, after))) {
         let mut mesh = with_streams(&[], before).mesh();
         mesh = with_streams(&["south"], before).after(&mesh);
@@ -200,22 +200,22 @@ fn a_name_that_is_given_again_gets_numbers_that_it_never_had() {
 
 #[test]
 fn a_stored_format_that_kept_no_eras_is_taken_up_past_all_that_a_deleted_stream_can_have_reached() {
-    let deleted = with_streams(&[], Format::Four).after(&with_streams(&["south"], Format::Four).mesh());
+    let deleted = with_streams(&[], Format::Six).after(&with_streams(&["south"], Format::Six).mesh());
     let stored = Topology {
         format: Format::Two,
         version: 9,
         additions: Default::default(),
         ..Topology::clone(&deleted)
     };
-    let mut again = with_streams(&["south"], Format::Four);
+    let mut again = with_streams(&["south"], Format::Six);
     again.draft.format = None;
     let next = again.draft.sign(Some(&stored), &Sample::key("operator")).unwrap();
-    assert_eq!((next.format, era_of(&next, "south"), next.descends_from(&stored)), (Format::Four, 9, Ok(())));
+    assert_eq!((next.format, era_of(&next, "south"), next.descends_from(&stored)), (Format::Six, 9, Ok(())));
 }
 
 #[test]
 fn a_version_that_was_signed_without_its_history_does_not_descend() {
-    let [one, both] = [&[][..], &["south"]].map(|names| with_streams(names, Format::Five));
+    let [one, both] = [&[][..], &["south"]].map(|names| with_streams(names, Format::Six));
     let deleted = one.after(&both.mesh());
     let again = both.after(&deleted);
     assert_eq!(again.descends_from(&both.mesh()), Ok(()));

@@ -1,6 +1,6 @@
 //! Who may begin an era, and how orders pass from version to version.
 
-use rankcast_topology::{Format, Mesh, Sample, StreamId, draft::Order};
+use rankcast_topology::{Mesh, Sample, StreamId, draft::Order};
 
 const STREAM: StreamId = StreamId(0);
 
@@ -55,9 +55,6 @@ fn a_mistaken_order_is_refused() {
     ] {
         assert!(refusal(&ordering(1, runs), &first).contains(cause), "{cause}");
     }
-    let mut earlier = ordering(1, &[("s-k1", "1"), ("s-k2", "2")]);
-    earlier.draft.format = Some(Format::Four);
-    assert!(refusal(&earlier, &first).contains("format = 5"));
 }
 
 #[test]
@@ -72,9 +69,8 @@ fn an_era_without_an_order_cannot_begin_once_a_quorum_of_keepers_are_new() {
 }
 
 #[test]
-fn at_format_four_a_restart_may_leave_a_dead_keeper_out_of_the_list() {
+fn a_restart_may_leave_a_dead_keeper_out_of_the_list() {
     let mut edited = sample();
-    edited.draft.format = Some(Format::Four);
     let (whole, first) = (edited.clone(), edited.mesh());
     edited.draft.nodes.retain(|node| node.name != "s-k3");
     edited.draft.links.retain(|link| !link.name.contains("s-k3"));

@@ -1,6 +1,6 @@
 //! What a version remembers of those before it.
 
-use rankcast_topology::{Format, Mesh, PublicKey, Role, Sample, draft::Order};
+use rankcast_topology::{Format, Mesh, PublicKey, Sample, draft::Order};
 
 fn sample() -> Sample {
     Sample::new().stream("north", &["r1"]).link("r1", "r2").receiver("sub", &["r2"])
@@ -36,7 +36,7 @@ fn a_key_stays_revoked_whatever_later_files_say() {
     assert!(third.is_revoked(key("r1")) && third.says_the_same_as(&second));
     assert!(refusal(&sample(), &third).contains("its key is revoked"));
     edited.draft.format = Some(Format::Three);
-    assert!(refusal(&edited, &third).contains("must be 4, 5 or 6"));
+    assert!(refusal(&edited, &third).contains("must be 6 or 7"));
 
     let stale = sample().after(&sample().after(&first));
     assert!(stale.descends_from(&second).unwrap_err().contains("no longer be revoked"));
@@ -50,7 +50,7 @@ fn former_operators_are_remembered_until_they_are_revoked() {
     edited.draft.format = None;
     edited.draft.operators = vec![key("second").to_string()];
     let second = edited.after(&first);
-    (edited.draft.operators, edited.draft.format) = (vec![key("third").to_string()], Some(Format::Four));
+    (edited.draft.operators, edited.draft.format) = (vec![key("third").to_string()], Some(Format::Six));
     let third = edited.draft.sign(Some(&second), &Sample::key("second")).unwrap();
     edited.draft.revoked.push(key("operator").to_string());
     let fourth = edited.draft.sign(Some(&third), &Sample::key("third")).unwrap();
@@ -74,7 +74,7 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
         start().receiver("y", &["r1"]).stream("east", &["r1"]),
         start().stream("west", &["r1"]).stream("east", &["r1"]).receiver("y", &["r2"]),
     ];
-    for format in [Format::Four, Format::Five] {
+    for format in [Format::Six, Format::Seven] {
         let mut first = start();
         first.draft.format = Some(format);
         let first = first.mesh();
@@ -101,7 +101,7 @@ fn rotating() -> Sample {
 
 #[test]
 fn a_version_that_does_not_know_a_sources_new_key_is_a_fork() {
-    for format in [Format::Four, Format::Five] {
+    for format in [Format::Six, Format::Seven] {
         let mut first = sample();
         first.draft.format = Some(format);
         let first = first.mesh();
@@ -149,27 +149,9 @@ fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
     let undone = undoing.after(&rotated);
     undoing.draft.revoked.push(key("new").to_string());
     let (revoked, mut raising) = (undoing.after(&undone), sample());
-    raising.draft.format = Some(Format::Four);
+    raising.draft.format = Some(Format::Six);
     for later in [&undone, &revoked, &raising.after(&revoked)] {
         assert_eq!(read(later).descends_from(&rotated), Ok(()));
-    }
-}
-
-#[test]
-fn a_merge_keeps_the_key_of_a_source_that_it_adds_anew() {
-    // From format 6, the two sides would not give out the same id.
-    let mut first = sample();
-    first.draft.format = Some(Format::Five);
-    let first = first.mesh();
-    let mut standby = sample().attach("spare", Role::Source, &["r1", "north-k1", "north-k2", "north-k3"]);
-    standby.draft.streams[0].sources.push("spare".into());
-    let (ours, theirs) = (standby.after(&first), sample().receiver("y", &["r2"]).after(&first));
-    let signer = (ours.node_named("spare").unwrap(), key("spare"));
-    for base in [ours.merged_with(&theirs), theirs.merged_with(&ours)] {
-        let merged = standby.draft.sign(Some(&base), &Sample::key("operator")).unwrap();
-        assert_ne!(merged.node_named("spare"), Some(signer.0));
-        assert_eq!(merged.streams.values().next().unwrap().former_keys, [signer]);
-        assert_eq!([&ours, &theirs].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
     }
 }
 
@@ -243,7 +225,7 @@ fn a_streams_highest_rate_is_remembered_through_later_versions_and_merges() {
 
 #[test]
 fn a_version_that_deletes_a_stream_and_does_not_know_its_era_is_a_fork() {
-    for format in [Format::Four, Format::Five] {
+    for format in [Format::Six, Format::Seven] {
         let (mut both, mut one) = (sample().stream("south", &["r1"]), sample());
         (both.draft.format, one.draft.format) = (Some(format), Some(format));
         let first = both.mesh();

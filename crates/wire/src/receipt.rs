@@ -8,10 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Addressees, History, Seq};
 
-/// The refusal at an earlier topology format, whose nodes may know nothing of the way back.
-pub const NEEDS_FORMAT_5: &str =
-    "receipts need `format = 5` in the topology: raise that once every node runs release 0.5.0";
-
 /// The largest reply.
 pub const MAX_REPLY_BYTES: usize = 4096;
 /// How many of a receiver's consumers may answer one batch. Their replies travel in one letter.

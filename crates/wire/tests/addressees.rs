@@ -55,7 +55,7 @@ fn draw_versions(format: Format, receivers: usize, dice: &mut Dice) -> Vec<Mesh>
         match dice.below(8) {
             0 if sample.draft.nodes.len() > fixed + 1 => drop(sample.draft.nodes.remove(at)),
             1 => sample.draft.nodes[at].key = Sample::key(&word).public().to_string(),
-            2 if format == Format::Six => sample.draft.nodes[at].name = word,
+            2 => sample.draft.nodes[at].name = word,
             3 if sample.draft.nodes[at].groups.is_empty() => {
                 sample.draft.nodes[at].groups.push("east".into())
             }
@@ -122,12 +122,6 @@ fn a_group_too_large_to_list_is_never_misjudged_and_seldom_in_doubt() {
 }
 
 #[test]
-fn bare_ids_are_never_misjudged_by_a_receiver_that_has_seen_the_sources_version() {
-    let [told, untold] = judge(Format::Five, 4, true, 30);
-    assert!(untold > 0 && 10 * untold < told, "{untold} of {told}");
-}
-
-#[test]
 fn a_large_group_from_an_unknown_fork_reaches_none_of_those_who_have_its_ids() {
     let (sample, base) = first(Format::Six, 0);
     let [west, east] = ["w", "e"].map(|side| {
@@ -172,8 +166,8 @@ fn an_early_member_of_a_large_group_keeps_its_commands_through_a_renaming_and_an
 }
 
 #[test]
-fn an_abandoned_version_that_lingers_puts_no_new_batch_of_format_5_in_doubt() {
-    let (sample, base) = first(Format::Five, 1);
+fn an_abandoned_version_that_lingers_puts_no_new_batch_in_doubt() {
+    let (sample, base) = first(Format::Six, 1);
     let [abandoned, own] = [["a", "b"], ["b", "a"]].map(|names| {
         let mut sample = sample.clone();
         names.into_iter().for_each(|name| add(&mut sample, name, name));
@@ -188,7 +182,7 @@ fn an_abandoned_version_that_lingers_puts_no_new_batch_of_format_5_in_doubt() {
 
 #[test]
 fn a_receiver_that_a_merge_leaves_for_the_next_version_passes_over_none_of_its_commands() {
-    for (format, expected) in [(Format::Six, Some(true)), (Format::Five, None)] {
+    for (format, expected) in [(Format::Six, Some(true)), (Format::Seven, Some(true))] {
         let (sample, base) = first(format, 1);
         let mut grown = sample.clone();
         add(&mut grown, "west", "west");
@@ -197,12 +191,6 @@ fn a_receiver_that_a_merge_leaves_for_the_next_version_passes_over_none_of_its_c
         assert_eq!(address(&west, "west").0.include(next.node_named("west").unwrap(), &next), expected);
         assert!(sign(&grown, Some(&next)).says_the_same_as(&next));
     }
-}
-
-#[test]
-fn a_batch_of_format_5_is_never_misjudged_by_a_receiver_that_has_not_heard_of_the_fork() {
-    let [told, untold] = judge(Format::Five, 4, false, 60);
-    assert!(10 * untold < told, "{untold} of {told}");
 }
 
 /// Two sides of a fork, of which one has added so many receivers to the group, and the other one outside it.
@@ -217,15 +205,6 @@ fn unequal_sides(format: Format, added: usize) -> (Mesh, Mesh, NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "known bug: release 0.5.0 signs only ids")]
-fn a_batch_of_release_0_5_0_from_an_unknown_fork_reaches_nobody_who_has_its_id() {
-    let (west, east, other) = unequal_sides(Format::Five, 1);
-    let to = Addressees::only(west.receivers(STREAM)).unwrap();
-    assert_eq!(to.include(other, &east.with_rival_keys(&[west])), None);
-    assert!(to.include(other, &east) != Some(true), "known bug: release 0.5.0 signs only ids");
-}
-
-#[test]
 #[should_panic(expected = "known bug: a batch lists only 32 badges")]
 fn a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_who_has_one_of_its_ids() {
     let takes_it = |added| {
@@ -234,45 +213,4 @@ fn a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_who_has_one_
     };
     assert!(!takes_it(33));
     assert!(!takes_it(34), "known bug: a batch lists only 32 badges");
-}
-
-#[test]
-fn a_receiver_keeps_its_commands_through_new_keys_before_and_while_the_format_is_lowered() {
-    let (mut sample, mut mesh) = first(Format::Six, 1);
-    let (to, _) = address(&mesh, "x0");
-    for (format, key) in [(Format::Six, "a"), (Format::Five, "a"), (Format::Five, "b"), (Format::Six, "b")] {
-        sample.draft.format = Some(format);
-        sample.draft.nodes.last_mut().unwrap().key = Sample::key(key).public().to_string();
-        mesh = sign(&sample, Some(&mesh));
-        assert_eq!(to.include(mesh.node_named("x0").unwrap(), &mesh), Some(true), "{format:?}, {key}");
-    }
-    sample.draft.format = Some(Format::Four);
-    sample.draft.nodes.last_mut().unwrap().groups.clear();
-    let refusal = sample.draft.sign(Some(&mesh), &Sample::key("operator")).unwrap_err();
-    assert!(refusal.cause.contains("have had new keys"), "{}", refusal.cause);
-}
-
-#[test]
-#[should_panic(expected = "known bug: format 4 records no badge")]
-fn a_receiver_does_not_pass_over_its_commands_after_a_new_key_while_the_format_was_4() {
-    let mut sample = Sample::new().stream("s", &["r"]).receiver("x0", &["r"]);
-    let mut mesh = sample.mesh();
-    let to = Addressees::named(&["x0".into()], &Vec::from_iter(mesh.receivers(STREAM)), &mesh).unwrap();
-    sample.draft.nodes.last_mut().unwrap().key = Sample::key("new").public().to_string();
-    for format in [Format::Four, Format::Six] {
-        sample.draft.format = Some(format);
-        mesh = sample.after(&mesh);
-    }
-    let answer = to.include(mesh.node_named("x0").unwrap(), &mesh);
-    assert!(answer != Some(false), "known bug: format 4 records no badge");
-}
-
-#[test]
-fn a_rekeyed_receiver_at_format_5_does_not_pass_over_its_batch_from_format_6() {
-    let (mut sample, base) = first(Format::Five, 1);
-    let mut raised = sample.clone();
-    raised.draft.format = Some(Format::Six);
-    sample.draft.nodes.last_mut().unwrap().key = Sample::key("new").public().to_string();
-    let (source, own) = (sign(&raised, Some(&base)), sign(&sample, Some(&base)));
-    assert_ne!(address(&source, "x0").0.include(own.node_named("x0").unwrap(), &own), Some(false));
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use agenda::Agenda;
 use asker::{Asker, Ended, Task};
-use rankcast_topology::{Format, LinkId, Mesh};
+use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{
     Event, Identity, Outbox, REMIND, Time,
     disk::{self, Done, Op, Outcome},
@@ -147,7 +147,7 @@ impl Historian {
     pub fn pump(&mut self, out: &mut Outbox) {
         let (me, now) = (&self.me, out.now);
         match &mut self.state {
-            State::Closed(until) if *until <= now && me.mesh.format >= Format::Five => {
+            State::Closed(until) if *until <= now => {
                 out.disk(token::LIST, Op::List { prefix: PREFIX.into() });
                 out.disk(
                     token::BOOKMARK,
@@ -175,7 +175,7 @@ impl Historian {
     /// When it next has something to do.
     pub fn deadline(&self) -> Option<Time> {
         match &self.state {
-            State::Closed(until) => Some(*until).filter(|_| self.me.mesh.format >= Format::Five),
+            State::Closed(until) => Some(*until),
             State::Opening(_) => None,
             State::Open(open) => earliest([
                 open.agenda.deadline().filter(|_| open.store.has_room()),

@@ -11,7 +11,7 @@ pub use commits::Commits;
 pub(crate) use marks::MARKS_IN_AN_ANSWER;
 pub use marks::Marks;
 use rankcast_receipts::message::LetterKey;
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, Role, SecretKey, StreamId};
+use rankcast_topology::{LinkId, Mesh, NodeId, Role, SecretKey, StreamId};
 use rankcast_wire::{Counter, Identity, Outbox, Time};
 
 use crate::{
@@ -89,8 +89,7 @@ impl Post for Desk {
 
     fn set_mesh(&mut self, mesh: &Mesh) {
         let before = std::mem::replace(&mut self.me.mesh, mesh.clone());
-        self.is_watched =
-            mesh.format >= Format::Five && mesh.nodes.values().any(|node| node.role == Role::Monitor);
+        self.is_watched = mesh.nodes.values().any(|node| node.role == Role::Monitor);
         self.keys.retain(|&monitor, _| mesh.key(monitor) == before.key(monitor));
         self.open.retain(|(monitor, _), _| self.keys.contains_key(monitor));
     }

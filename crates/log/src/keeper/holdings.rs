@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
-use rankcast_topology::{Format, NodeId};
+use rankcast_topology::NodeId;
 use rankcast_wire::{MAX_RUNS, Outbox, Seq, Time, era_start, some_runs};
 
 use super::replica::{Peer, Replica};
@@ -173,9 +173,7 @@ impl Replica {
             awaits.extend(self.stock.kept_by(peer, &floors, WAITING_MARGIN).intersection(&missing));
         }
         let roomless = floors.iter().map(|&(floor, _)| floor).min().unwrap_or(0);
-        // Receivers of release 0.5.0 take no notice but that of expiry.
-        let absent = misses.iter().filter(|_| group.mesh.format >= Format::Six);
-        let away = absent.flat_map(|peer| match self.peers.get(peer) {
+        let away = misses.iter().flat_map(|peer| match self.peers.get(peer) {
             None if ordered == self.stock.started => set_of(0..Seq::MAX),
             Some(_) if is_of_era(peer) => self.stock.kept_by(*peer, &floors, EXPIRY_MARGIN),
             _ => RangeSet::new(),
@@ -213,8 +211,8 @@ impl Replica {
             let away =
                 words.flat_map(|word| &word.away).filter(|run| !run.is_empty() && !own.misses.is_empty());
             // One that is back is relied on only once it follows the log again.
-            let back = self.heard_peers(now).filter(|_| group.mesh.format >= Format::Six);
-            let back = back.flat_map(|peer| self.stock.kept_by(peer, &floors, EXPIRY_MARGIN));
+            let back =
+                self.heard_peers(now).flat_map(|peer| self.stock.kept_by(peer, &floors, EXPIRY_MARGIN));
             let away = &gone & &RangeSet::from_iter(away.cloned().chain(back));
             let mut damaged = &away & &self.store.damaged().collect();
             remove_all(&mut damaged, std::mem::replace(&mut self.stock.away, away));

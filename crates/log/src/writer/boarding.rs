@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankcast_plan::{Leeway, cheapest_code};
-use rankcast_topology::{Code, Format, USUAL_WITHIN_MS};
+use rankcast_topology::{Code, USUAL_WITHIN_MS};
 use rankcast_wire::{GenerationInfo, Hashed, Packer, Seq, Time};
 
 /// A flight's batches all get the age of its earliest, so they were published within this long for each millisecond of
@@ -34,12 +34,12 @@ pub struct Boarding {
 
 impl Boarding {
     /// An empty flight that will start with `first`.
-    pub fn new(first: &Numbered, format: Format) -> Self {
+    pub fn new(first: &Numbered) -> Self {
         Self {
             first: first.seq,
             batches: 0,
             bytes: 0,
-            packer: Packer::new(format),
+            packer: Packer::default(),
             earliest: first.made,
             latest: first.made,
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{Format, Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
@@ -94,7 +94,6 @@ impl Writer {
         let is_new =
             self.candidacy.cold_start.is_first_run && self.group.mesh.extensions.dismissed.is_empty();
         self.candidacy.cold_start.needs_relay
-            && self.group.mesh.format >= Format::Six
             && self.reports.opening.is_some_and(|epoch| {
                 epoch > era_floor(self.group.stream.era) || (epoch == 0 && !is_ordered && !is_new)
             })

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Directory, Format, StreamKeys};
+use rankcast_topology::StreamKeys;
 use rankcast_wire::{
     Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, RequestTerms, Seq, StreamClock,
     Time,
@@ -44,7 +44,7 @@ pub enum Ask {
 
 impl Ask {
     /// Checks a publish, and hashes it.
-    pub fn publish(mut publish: Publish, format: Format) -> Result<Self, String> {
+    pub fn publish(mut publish: Publish) -> Result<Self, String> {
         let (bytes, id) = (publish.payload.len(), publish.publisher.len());
         if !(1..=MAX_BATCH_BYTES).contains(&bytes) {
             Err(format!("the batch has {bytes} bytes, and must have 1 to {MAX_BATCH_BYTES}"))
@@ -52,8 +52,6 @@ impl Ask {
             Err(format!("the publisher id has {id} bytes, and must have 1 to {MAX_PUBLISHER_BYTES}"))
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
-        } else if format < Format::Five && !publish.to.iter().all(|name| Directory::is_all(name)) {
-            Err("addressees need `format = 5` in the topology".into())
         } else {
             let Publish { resumes, repeats, epoch, made, .. } = publish;
             let to = std::mem::take(&mut publish.to);

@@ -1,10 +1,9 @@
 //! What an order keeps, and what its era needs for a commit.
 
-use rankcast_topology::{Format, Founding, Sample};
+use rankcast_topology::{Founding, Sample};
 use rankcast_wire::Seq;
 
 use crate::{
-    checker::Checker,
     keeping::{busy, finish, flows},
     publisher::Load,
     regrouping::keepers,
@@ -100,18 +99,11 @@ fn a_source_repeats_log_diverged_until_an_order() {
 
 /// One side has two of the keepers. The other has the third and a spare, and orders the same era.
 /// Returns each side's first number.
-fn order_on_both_sides(format: Option<Format>) -> [Seq; 2] {
+fn order_on_both_sides() -> [Seq; 2] {
     let ([a, b, c, d], world) = (keepers(), &mut split_beside_a_spare());
-    if let Some(format) = format {
-        world.amend(|topology| topology.format = format);
-        world.run(ms(300));
-    }
     let before = world.mesh.clone();
     [[SOURCE, a, b], [STANDBY, c, d]].map(|side| {
         world.mesh = before.clone();
-        if format.is_some() {
-            world.checker = Checker::default();
-        }
         sign_order(world, side[0], &side[1..]);
         side.into_iter().for_each(|host| world.spread_mesh(host));
         world.run(ms(3000));
@@ -121,16 +113,9 @@ fn order_on_both_sides(format: Option<Format>) -> [Seq; 2] {
 
 #[test]
 fn two_sides_that_order_the_same_era_use_different_numbers() {
-    let first_numbers = order_on_both_sides(None);
+    let first_numbers = order_on_both_sides();
     assert_eq!(first_numbers.map(rankcast_wire::era_of), [1, 1]);
     assert!(first_numbers[0].abs_diff(first_numbers[1]) > 1 << 40);
-}
-
-#[test]
-#[should_panic(expected = "known bug: a number is used twice")]
-fn two_sides_that_order_the_same_era_use_different_numbers_at_format_five() {
-    let [one, other] = order_on_both_sides(Some(Format::Five));
-    assert_ne!(one, other, "known bug: a number is used twice");
 }
 
 #[test]

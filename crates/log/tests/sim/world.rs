@@ -156,9 +156,7 @@ fn topology(keepers: usize) -> Topology {
 impl World {
     /// A new deployment. The twin and the spare keeper are not started.
     pub fn new(seed: u64, keepers: usize) -> Self {
-        let named =
-            std::env::var("LOG_FORMAT").map(|it| Format::try_from(it.parse::<u8>().unwrap()).unwrap());
-        Self::at_format(seed, keepers, named.unwrap_or(Format::Six))
+        Self::at_format(seed, keepers, Format::NEWEST)
     }
 
     /// The same under another format of the topology. `LOG_FORMAT` picks one for all tests.
@@ -360,7 +358,7 @@ impl World {
                 Some((self.hosts[host].node, Some(run))).filter(|(node, _)| stream.keepers.contains(node))
             };
             let order = Founding { writer: None, seats: side.iter().filter_map(named).collect() };
-            let is_named = topology.format >= Format::Five && 2 * order.seats.len() > stream.keepers.len();
+            let is_named = 2 * order.seats.len() > stream.keepers.len();
             topology.extensions.orders = is_named.then_some((STREAM, order)).into_iter().collect();
         }
         topology.record_turnover(&self.mesh);

@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
-use rankcast_topology::{Format, LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
+use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{BEAT, Carriage, Outbox, QUICK_BEAT, Seq, Time, Topic, encode, era_of};
 
 use super::{HEARTBEAT, overtaken::Overtaken};
@@ -292,8 +292,7 @@ impl Board {
 }
 
 fn send_recalled(head: &Verified<Head>, link: LinkId, routes: &Routes, out: &mut Outbox) {
-    if routes.mesh.format >= Format::Six && routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver)
-    {
+    if routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver) {
         out.send(link, Topic::Head, &HeadMessage::Recalled(head.signed().clone()));
     }
 }

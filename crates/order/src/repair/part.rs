@@ -59,7 +59,7 @@ impl Part {
             index,
             sender,
             packets: emission[..emission.len().min(shape.n)].concat().into(),
-            root: emission_root(Format::Four, whole),
+            root: emission_root(Format::OLDEST_LIVE, whole),
             trail: Some(trail).filter(|trail| trail.len() <= MAX_TRAIL_BYTES).unwrap_or_default(),
         }
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Format, Hash, LinkId, NodeId, Role};
+use rankcast_topology::{Hash, LinkId, NodeId, Role};
 use rankcast_wire::{Budget, Generation, Identity, Outbox, Seq, Time, Topic};
 
 use super::{held::Corrected, part::MAX_TRAIL_BYTES};
@@ -73,7 +73,7 @@ impl Referrer {
     ) {
         let (mesh, hops) = (&routes.mesh, hops.min(MOST_HOPS));
         let fits = trail.len() <= MAX_TRAIL_BYTES && way.len().max(1) <= hops.into();
-        if mesh.format < Format::Six || !fits || out.is_overloaded() {
+        if !fits || out.is_overloaded() {
             return;
         }
         let mut open = routes.routes();

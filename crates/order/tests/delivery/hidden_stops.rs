@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rankcast_topology::Format;
 use rankcast_wire::{Age, api::Start};
 
 use crate::{
@@ -15,15 +14,8 @@ const MACHINES: [&str; 5] = ["s", "s-k1", "s-k2", "s-k3", "x"];
 
 /// Stops machines together, while a publisher goes on by its last reading. Returns each batch's age at `x` 2 s later, with
 /// its true age: first as it leaves a slow reader's queue, and then for a new subscription. A `late` `x` starts only then.
-fn ages_after(
-    format: Format,
-    stopped: &[&str],
-    span: Duration,
-    late: bool,
-) -> Vec<(Option<Duration>, Duration)> {
-    let mut sample = chain();
-    sample.draft.format = Some(format);
-    let mut world = World::new(&sample, 1);
+fn ages_after(stopped: &[&str], span: Duration, late: bool) -> Vec<(Option<Duration>, Duration)> {
+    let mut world = World::new(&chain(), 1);
     let slow = world.subscribe("x", Start::At(1));
     world.load(10, 100, ms(3300));
     let (made, stamp) = (world.now + span / 2, world.reading().unwrap() + span.mul_f64(0.499));
@@ -48,7 +40,7 @@ fn ages_after(
 
 #[test]
 fn no_age_is_too_low_after_a_stop_of_any_machines_while_one_of_the_log_or_the_receiver_runs_on() {
-    for (format, late) in [(Format::Four, false), (Format::Five, false), (Format::Five, true)] {
+    for late in [false, true] {
         for (subset, span) in (0..32).flat_map(|subset| [ms(300), secs(5)].map(|span| (subset, span))) {
             let stopped = Vec::from_iter((0..5).filter(|at| subset >> at & 1 == 1).map(|at| MACHINES[at]));
             let keepers = stopped.iter().filter(|name| name.starts_with("s-k")).count();
@@ -56,7 +48,7 @@ fn no_age_is_too_low_after_a_stop_of_any_machines_while_one_of_the_log_or_the_re
             if with_source == 3 && (late || stopped.contains(&"x")) {
                 continue;
             }
-            for (age, truth) in ages_after(format, &stopped, span, late) {
+            for (age, truth) in ages_after(&stopped, span, late) {
                 let case = format!("{age:?} for {truth:?}, after {span:?} of {stopped:?}");
                 assert!(age.is_none_or(|age| age >= truth.mul_f64(0.9995)), "{case}");
                 // A head needs only two keepers, so a receiver may see the clock lose time before the third mends it.
@@ -73,7 +65,7 @@ fn no_age_is_too_low_after_a_stop_of_any_machines_while_one_of_the_log_or_the_re
 #[test]
 fn a_stop_of_every_clock_that_spans_a_batchs_life_is_left_out_of_its_age() {
     for (stopped, late) in [(&MACHINES[..], false), (&MACHINES[..4], true)] {
-        let (age, truth) = ages_after(Format::NEWEST, stopped, secs(5), late)[0];
+        let (age, truth) = ages_after(stopped, secs(5), late)[0];
         assert!((age.unwrap() + secs(5)).abs_diff(truth) < ms(100));
     }
 }

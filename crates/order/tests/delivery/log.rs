@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{Format, Hash, Mesh, NodeId, Sample, StreamId};
+use rankcast_topology::{Hash, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
     Epoch, Extent, Flight, FlightHeader, Hashed, Packer, Seq, Time, api::Publish, era_start,
 };
@@ -70,8 +70,6 @@ impl Log {
                 payload: self.noise.slice(seq as usize % 65_521..).slice(..len),
             })
         });
-        let mut packer = Packer::new(if self.bundles { Format::Five } else { Format::Four });
-        batches.for_each(|batch| packer.push(batch));
         let header = FlightHeader {
             deployment: mesh.deployment,
             stream: StreamId(0),
@@ -86,7 +84,14 @@ impl Log {
             lineage: None,
             version: None,
         };
-        let flight = Flight::sign_packed(header, packer.finish(), &Sample::key(&mesh.node_name(self.writer)));
+        let key = Sample::key(&mesh.node_name(self.writer));
+        let flight = if self.bundles {
+            let mut packer = Packer::default();
+            batches.for_each(|batch| packer.push(batch));
+            Flight::sign_packed(header, packer.finish(), &key)
+        } else {
+            Flight::sign(header, batches.collect(), &key)
+        };
         self.flights.insert(first, (now, flight.clone()));
         flight
     }

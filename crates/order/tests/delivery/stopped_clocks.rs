@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rankcast_topology::Format;
 use rankcast_wire::{
     Age, Counter,
     api::{Start, StreamState},
@@ -85,10 +84,8 @@ fn a_stop_of_the_source_counts_although_all_keepers_restart_meanwhile() {
 
 #[test]
 fn a_stop_of_the_source_while_all_keepers_boot_leaves_earlier_ages_unknown() {
-    for (format, late) in [Format::Four, Format::Five].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut sample = chain();
-        sample.draft.format = Some(format);
-        let mut world = World::new(&sample, 1);
+    for late in [false, true] {
+        let mut world = World::new(&chain(), 1);
         world.load(50, 100, secs(3));
         KEEPERS.iter().for_each(|keeper| world.kill(keeper));
         world.stop("s", secs(2));

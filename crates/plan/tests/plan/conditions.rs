@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{Conditions, Feed, Loss, Plan};
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
+use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
     judge::feeds,
@@ -119,9 +119,6 @@ fn plans_stay_sound_under_any_mix_of_trouble() {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut sample = narrow((rng.random_range(1..3), rng.random_range(2..25), 15), 1500.0, seed);
         sample.draft.plan = if rng.random() { PlanKind::Lean } else { PlanKind::NMinusOne };
-        if sample.draft.plan == PlanKind::NMinusOne {
-            sample.draft.format = Some(Format::Four);
-        }
         for link in &mut sample.draft.links {
             link.capacity_mbit = link.capacity_mbit.filter(|_| rng.random_bool(0.8));
             link.drained = rng.random_bool(0.03);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankcast_plan::{Conditions, Plan, Stage};
-use rankcast_topology::{Format, Mesh, PlanKind, Sample};
+use rankcast_topology::{Mesh, PlanKind, Sample};
 
 use crate::meshes::{cap, narrow, only, plan, plan_under};
 
@@ -46,12 +46,8 @@ fn duties_below_the_liar(sample: &Sample) -> [Vec<String>; 2] {
 
 #[test]
 fn a_child_that_gets_rank_n_decodes() {
-    for format in [Format::Four, Format::Five] {
-        let mut sample =
-            Sample::new().stream("s", &["liar"]).link("liar", "a").link("a", "b").receiver("x", &["b"]);
-        sample.draft.format = Some(format);
-        assert_eq!(duties_below_the_liar(&sample), [vec!["a"], vec![]]);
-    }
+    let sample = Sample::new().stream("s", &["liar"]).link("liar", "a").link("a", "b").receiver("x", &["b"]);
+    assert_eq!(duties_below_the_liar(&sample), [vec!["a"], vec![]]);
 }
 
 #[test]
@@ -75,8 +71,6 @@ fn relays_with_less_copy_until_one_can_decode_and_only_from_format_five() {
         .for_each(|link| link.capacity_mbit = None);
     assert_eq!(duties_below_the_liar(&sample), [vec!["join"], vec!["a", "b", "c"]]);
     assert!(plan(&sample.mesh()).plans[0].extensions.copiers.is_empty());
-    sample.draft.format = Some(Format::Four);
-    assert_eq!(duties_below_the_liar(&sample), [[""; 0]; 2]);
 }
 
 /// Copies could not serve both receivers through the middle link.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankcast_plan::{Conditions, Plan, Stage};
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, Role, Sample};
+use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 
 use crate::{
     judge::{Failure, all_feeds, fullest, max_flow},
@@ -102,14 +102,10 @@ fn a_relay_that_is_down_stays_a_standby_and_one_that_lies_or_is_drained_does_not
 }
 
 #[test]
-fn a_dormant_feed_takes_only_the_room_that_is_left_and_format_4_has_none() {
+fn a_dormant_feed_takes_only_the_room_that_is_left() {
     let mut sample = two_paths();
     cap(&mut sample, 30.0, &[["b", "c"]]);
     assert!(dormant(&sample.mesh(), only(&plan(&sample.mesh()))).is_empty());
-
-    let mut sample = two_paths();
-    sample.draft.format = Some(Format::Four);
-    assert_eq!(only(&plan(&sample.mesh())).stages.len(), 2);
 }
 
 #[test]

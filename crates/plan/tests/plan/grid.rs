@@ -7,7 +7,7 @@ use rankcast_plan::{
     Conditions, Feed, Plan, Planner,
     generate::{Counts, generate},
 };
-use rankcast_topology::{Format, PlanKind, Sample, StreamId, Verified};
+use rankcast_topology::{Sample, StreamId, Verified};
 
 use crate::{
     judge::assert_sound,
@@ -36,24 +36,21 @@ fn plans_for_the_grid_are_sound_and_repeatable() {
     };
     // The narrow grid carries 41% of its declared rates, and no more. Planning is slowest from there on.
     let grids = [("uncapped", generated(GRID, 1)), ("full", narrow_at(41)), ("overloaded", narrow_at(60))];
-    for (name, mut sample) in grids {
-        for (kind, format) in [(PlanKind::Lean, Format::Five), (PlanKind::NMinusOne, Format::Four)] {
-            (sample.draft.plan, sample.draft.format) = (kind, Some(format));
-            let mesh = sample.mesh();
+    for (name, sample) in grids {
+        let mesh = sample.mesh();
+        let start = Instant::now();
+        let planner = Planner::new(&mesh);
+        let divided = start.elapsed();
+        let timed = mesh.streams.iter().map(|(&id, stream)| {
             let start = Instant::now();
-            let planner = Planner::new(&mesh);
-            let divided = start.elapsed();
-            let timed = mesh.streams.iter().map(|(&id, stream)| {
-                let start = Instant::now();
-                (planner.plan(id, stream.sources[0], &Conditions::default()), start.elapsed())
-            });
-            let (plannings, times): (Vec<_>, Vec<_>) = timed.unzip();
-            println!("{name}, {kind:?}: {divided:.0?} to divide, {times:.0?} to plan each stream");
-            assert_eq!(plannings.iter().any(|planning| !planning.unserved.is_empty()), name == "overloaded");
-            let most = plannings.iter().max_by_key(|planning| planning.plans.len()).unwrap();
-            assert_sound(&mesh, most);
-            assert_eq!(most.plans, plan_stream(&mesh, most.plans[0].stream, &Conditions::default()).plans);
-        }
+            (planner.plan(id, stream.sources[0], &Conditions::default()), start.elapsed())
+        });
+        let (plannings, times): (Vec<_>, Vec<_>) = timed.unzip();
+        println!("{name}: {divided:.0?} to divide, {times:.0?} to plan each stream");
+        assert_eq!(plannings.iter().any(|planning| !planning.unserved.is_empty()), name == "overloaded");
+        let most = plannings.iter().max_by_key(|planning| planning.plans.len()).unwrap();
+        assert_sound(&mesh, most);
+        assert_eq!(most.plans, plan_stream(&mesh, most.plans[0].stream, &Conditions::default()).plans);
     }
 }
 

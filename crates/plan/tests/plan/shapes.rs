@@ -2,10 +2,10 @@
 //! link, and half of one 43.
 
 use rankcast_plan::{Feed, Plan};
-use rankcast_topology::{Mesh, PlanKind, Role, Sample, draft};
+use rankcast_topology::{Mesh, Role, Sample, draft};
 
 use crate::{
-    judge::{Failure, feeds, fullest, ranks},
+    judge::{feeds, fullest},
     meshes::{cap, generated, only, plan},
 };
 
@@ -159,44 +159,6 @@ fn a_receiver_that_cannot_be_carried_is_reported_with_its_cut_and_changes_nothin
     assert_eq!(mesh.node_name(unserved.receiver), "y");
     assert_eq!(unserved.cut.iter().map(|&link| mesh.link_name(link)).collect::<Vec<_>>(), ["a--c", "b--c"]);
     assert_eq!((only(&planning).stages.len(), only(&planning).sinks.len()), (without.stages.len(), 1));
-}
-
-/// Asserts that no one failure leaves a receiver below `rank`, unless it also cuts that receiver off.
-fn assert_outlasts_any_failure(mut sample: Sample, rank: usize) {
-    (sample.draft.plan, sample.draft.format) = (PlanKind::NMinusOne, Some(rankcast_topology::Format::Four));
-    let (mesh, plan) = served(&sample);
-    let relays =
-        mesh.nodes.iter().filter(|(_, node)| node.role == Role::Relay).map(|(&id, _)| Failure::Relay(id));
-    for failure in relays.chain(mesh.links.keys().map(|&link| Failure::Link(link))) {
-        let mut reached = vec![plan.stages[0].node];
-        for at in 0.. {
-            let Some(&node) = reached.get(at) else { break };
-            if at == 0 || mesh.nodes[&node].role == Role::Relay && failure != Failure::Relay(node) {
-                let open = mesh.neighbours(node).iter().filter(|far| failure != Failure::Link(far.link));
-                reached.extend(
-                    open.map(|far| far.node).filter(|far| !reached.contains(far)).collect::<Vec<_>>(),
-                );
-            }
-        }
-        let ranks = [1, 2].map(|seed| ranks(&mesh, &plan, failure, seed));
-        for receiver in ranks[0].keys().filter(|receiver| reached.contains(receiver)) {
-            let got = ranks[0][receiver].max(ranks[1][receiver]);
-            assert!(got >= rank, "{} has rank {got} after {failure:?}", mesh.node_name(*receiver));
-        }
-    }
-}
-
-#[test]
-fn n_minus_one_outlasts_any_failure_that_leaves_a_path() {
-    assert_outlasts_any_failure(ring(), 44);
-    (0..3).for_each(|seed| assert_outlasts_any_failure(generated((1, 25, 40), seed), 44));
-}
-
-#[test]
-fn n_minus_one_spreads_over_three_narrow_paths() {
-    let sample = Sample::new().stream("s", &["a", "b", "c"]).receiver("x", &["a", "b", "c"]);
-    assert_outlasts_any_failure(cap_all(sample.clone(), HALF), 44);
-    assert_outlasts_any_failure(cap_all(sample, 40.0), 36);
 }
 
 #[test]

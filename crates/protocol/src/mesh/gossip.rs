@@ -2,9 +2,7 @@
 
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
-use rankcast_topology::{
-    Format, Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded,
-};
+use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded};
 use rankcast_wire::{
     Action, Budget, Carriage, Counter, Event, Outbox, Phase, QUICK_BEAT, REMIND, Time, Topic, decode, encode,
 };
@@ -132,7 +130,6 @@ impl MeshLane {
                 self.review_soon(out.io.now);
             }
             Message::Excuse(signed) => self.carry_excuse(link, signed, &mut out.io)?,
-            Message::Overloaded(_) if self.me.mesh.format < Format::Six => {}
             Message::Overloaded(true) => _ = self.overload.uplinks.insert(link),
             Message::Overloaded(false) => _ = self.overload.uplinks.remove(&link),
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
@@ -299,11 +296,9 @@ impl MeshLane {
     ) {
         let failures = self.calls.failures(monitor, node);
         if let Some(links) = self.routes().detour(monitor, turn, failures).map(<[_]>::to_vec) {
-            let signed = (self.me.mesh.format >= Format::Six).then(|| {
-                let detour =
-                    Detour { author: self.me.node, monitor, word: progress.hash(), links: links.clone() };
-                Verified::sign(detour, &self.me.key).signed().clone()
-            });
+            let detour =
+                Detour { author: self.me.node, monitor, word: progress.hash(), links: links.clone() };
+            let signed = Some(Verified::sign(detour, &self.me.key).signed().clone());
             self.pass_along(monitor, (&links, signed), progress, out);
         }
     }

@@ -28,7 +28,7 @@ pub enum Message {
         plan: Signed<Plan>,
         topology: Option<Signed<Topology>>,
     },
-    /// On its way to one monitor. On a detour, the links that it has yet to cross follow it, and from format 6 a signed
+    /// On its way to one monitor. On a detour, the links that it has yet to cross follow it, and a signed
     /// [`Detour`](super::forward::Detour).
     Progress {
         monitor: NodeId,
@@ -38,7 +38,7 @@ pub enum Message {
     Call(Signed<Call>),
     /// A starved relay's report, for a receiver to take to its other uplinks.
     Excuse(Signed<Report>),
-    /// A topology, for a neighbour that holds the one before it, which has format 5 or a later one.
+    /// A topology, for a neighbour that holds the one before it.
     TopologyChange {
         base: Hash,
         delta: Delta,
@@ -46,6 +46,6 @@ pub enum Message {
     },
     /// A version that is in force on one side of a fork, for the other side's nodes to check batches by.
     Rival(Signed<Topology>),
-    /// From format 6, to a receiver: whether the sender is short of processor time.
+    /// To a receiver: whether the sender is short of processor time.
     Overloaded(bool),
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem::replace, time::Duration};
 
-use rankcast_topology::{Format, LinkId, Role};
+use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Counter, Counters, Identity, Outbox, Time, Topic};
 
 use super::{charges::AFTERMATH, message::Message};
@@ -52,7 +52,7 @@ impl Overload {
 
     /// This node's own report may have no way to a monitor, so its receivers repeat it beside their charges.
     pub fn tell_receivers(&mut self, me: &Identity, out: &mut Outbox) {
-        let stands = self.stands() && me.mesh.format >= Format::Six;
+        let stands = self.stands();
         for far in me.mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Receiver) {
             if if stands { self.told.insert(far.link) } else { self.told.remove(&far.link) } {
                 out.send(far.link, Topic::Gossip, &Message::Overloaded(stands));

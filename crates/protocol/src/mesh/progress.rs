@@ -57,11 +57,10 @@ pub struct Progress {
     pub sightings: Vec<Sighting>,
     /// Recent events as JSON, numbered within the run.
     pub events: Vec<(u64, String)>,
-    /// Empty below format 5.
     pub more: Tail<More>,
 }
 
-/// What format 5 adds to an account.
+/// An account's tagged fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct More {
@@ -97,10 +96,9 @@ impl Progress {
     }
 }
 
-/// How often a node without news speaks. Monitors from before topology format 5 expect the shortest period.
+/// How often a node without news speaks.
 pub fn period(mesh: &Mesh) -> Duration {
-    let nodes = if mesh.format >= Format::Five { mesh.nodes.len() as u32 } else { 0 };
-    PERIOD * nodes.max(BRISK_NODES) / BRISK_NODES
+    PERIOD * (mesh.nodes.len() as u32).max(BRISK_NODES) / BRISK_NODES
 }
 
 /// The same for one node, whose links may be metered.
@@ -279,7 +277,7 @@ impl Teller {
             streams: self.streams.iter().map(|(&stream, &said)| (stream, believed(said))).collect(),
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
-            more: Tail(More { log: self.log.clone().filter(|_| me.mesh.format >= Format::Five) }),
+            more: Tail(More { log: self.log.clone() }),
         };
         Some(Verified::sign(progress, &me.key))
     }

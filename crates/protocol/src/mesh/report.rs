@@ -65,9 +65,9 @@ pub struct MoreFindings {
     pub never_up: Vec<LinkId>,
     /// Whether the node is short of processor time, which makes sound links to it and from it seem to withhold.
     pub overloaded: bool,
-    /// From format 6: the links that a receiver charges, and whose senders have told it that they are short of it.
+    /// The links that a receiver charges, and whose senders have told it that they are short of it.
     pub overloaded_senders: Vec<LinkId>,
-    /// From format 6, with quarantine off: whether a receiver has lately been unable to check a relay below a liar.
+    /// With quarantine off: whether a receiver has lately been unable to check a relay below a liar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unverifiable: bool,
     /// From a source or a relay: the links to relays and keepers that are up again, and count as down as they have flapped.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Hash, LinkId, Mesh, Signed, Topology};
+use rankcast_topology::{Format, Hash, LinkId, Mesh, Signed, Topology};
 use rankcast_wire::{Outbox, REMIND, Time, Topic};
 
 use super::message::Message;
@@ -32,7 +32,9 @@ impl Rivals {
     }
 
     fn add(&mut self, current: &Mesh, signed: Signed<Topology>) {
-        let Ok(rival) = current.vouch(signed) else { return };
+        let Some(rival) = current.vouch(signed).ok().filter(|it| it.format >= Format::OLDEST_LIVE) else {
+            return;
+        };
         let matters = !current.keys_of_rivals(std::slice::from_ref(&rival)).is_empty()
             || current.numbers_receivers_unlike(&rival)
             || !current.expired_by(&rival).is_empty()

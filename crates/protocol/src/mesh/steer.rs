@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankcast_plan::{Conditions, Feed, Plan, Planner, Unserved};
-use rankcast_topology::{Format, Hash, LinkId, Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Hash, LinkId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 
 use super::{
@@ -24,7 +24,7 @@ const CALM_SPACING: Duration = Duration::from_secs(2);
 /// each loss brings more plans. So after a few in a row, a source sends this many copies a second.
 const COPIES_PER_SECOND: f64 = 500.0;
 const PLANS_IN_A_ROW: u64 = 4;
-/// From topology format 5 only changes travel, which do not grow with the mesh. A rota then counts as this many copies at
+/// Only changes travel, which do not grow with the mesh. A rota then counts as this many copies at
 /// most, which is what [`CALM_SPACING`] earns.
 const MOST_COPIES: usize = 1000;
 /// And plans around links that are down have a budget of their own, each second and in a row. It is spent only by
@@ -167,7 +167,7 @@ impl Steer {
         let has_lost_links = |(topology, planned, _): &(Hash, Conditions, Time)| {
             *topology != mesh.hash() || self.hurried && !conditions.down.is_subset(&planned.down)
         };
-        mesh.format >= Format::Five && self.planned.as_ref().is_some_and(has_lost_links)
+        self.planned.as_ref().is_some_and(has_lost_links)
     }
 
     fn hear_complaints(&mut self, mesh: &Mesh, board: &Board, now: Time) {
@@ -210,7 +210,7 @@ impl Steer {
             return None;
         }
         let copies = me.mesh.links.len() * planning.plans.len();
-        self.copies = if me.mesh.format >= Format::Five { copies.min(MOST_COPIES) } else { copies } as u64;
+        self.copies = copies.min(MOST_COPIES) as u64;
         if is_mend {
             self.mends.charge(out.now, 1);
         } else {

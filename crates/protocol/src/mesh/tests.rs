@@ -121,15 +121,6 @@ impl Source {
         let report = first_report(&receiver, down(&[link]));
         self.board.offer(&self.me.mesh, link, report, &mut self.out).unwrap();
     }
-
-    /// Loses an uplink every half second, and returns how many plans that brings.
-    fn crumble(&mut self, receivers: std::ops::Range<usize>) -> usize {
-        let mut lose = |receiver| {
-            self.lose(receiver);
-            self.run(500)
-        };
-        receivers.map(&mut lose).sum()
-    }
 }
 
 #[test]
@@ -169,20 +160,15 @@ fn plans_are_spaced_out_while_links_fail_all_over_and_one_fault_is_mended_at_onc
 }
 
 #[test]
-fn while_plans_travel_whole_a_streak_of_breakages_is_planned_around_ever_more_slowly() {
-    let mut source = Source::new(Format::Four);
-    assert_eq!(source.crumble(0..3), 3);
-    source.crumble(3..40);
-    // The budget alone would allow a plan every two seconds.
-    assert!(matches!(source.crumble(40..120), 4..=6));
-}
-
-#[test]
 fn a_conviction_is_planned_around_at_once_when_the_budget_for_plans_is_spent() {
-    let mut source = Source::new(Format::Four);
-    source.crumble(0..20);
-    let next = (20..).find(|&receiver| source.crumble(receiver..receiver + 1) == 1).unwrap();
-    assert_eq!(source.crumble(next + 1..next + 2), 0);
+    let mut source = Source::new(Format::NEWEST);
+    let mut lose = |receiver, millis| {
+        source.lose(receiver);
+        source.run(millis)
+    };
+    (0..100).for_each(|receiver| _ = lose(receiver, 50));
+    let next = (100..).find(|&receiver| lose(receiver, 50) == 1).unwrap();
+    assert_eq!(lose(next + 1, 150), 0);
     source.named.insert(source.me.mesh.node_named("a").unwrap());
     assert_eq!(source.run(50), 1);
 }

@@ -52,7 +52,7 @@ impl Versions {
                 next.version, current.version
             )),
             Ok(next) if next.format < Format::OLDEST_LIVE => Offer::Refused(format!(
-                "version {} is refused, as this release runs no format below 4; sign it with `format = 4`",
+                "version {} is refused, as this release runs no format below 6; sign it with `format = 6`",
                 next.version
             )),
             Ok(next) if let Err(cause) = next.descends_from(current) => fork(next.version, &cause),
@@ -61,8 +61,8 @@ impl Versions {
                     store::save(format!("{FILE_PREFIX}{}", next.version), encode(next.signed()), out);
                     self.handovers.insert(next.version, next.signed().clone());
                 }
-                let delta = || ([current.hash(), next.hash()], next.signed().delta_from(current.signed()));
-                self.change = (current.format >= Format::Five).then(delta);
+                let change = ([current.hash(), next.hash()], next.signed().delta_from(current.signed()));
+                self.change = Some(change);
                 Offer::Newer(next)
             }
         }

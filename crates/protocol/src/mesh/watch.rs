@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem::replace, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Loss;
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Tail};
+use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Tail};
 use rankcast_wire::{LinkHealth, Time};
 
 use super::{
@@ -57,7 +57,7 @@ struct Seen {
     failures: u32,
     /// Whether one of its ends is a monitor. No plan uses such a link, so it is not held down.
     to_monitor: bool,
-    /// Whether it leads to a receiver, and has yet to be up. Format 4 cannot say that.
+    /// Whether it leads to a receiver, and has yet to be up.
     never_up: bool,
     /// Whether it may lead to a keeper, and the format can say that it is only held down.
     tells_of_hold: bool,
@@ -107,12 +107,11 @@ impl Watch {
         let grace = START_GRACE.max(START_GRACE_EACH * mesh.nodes.len() as u32);
         for neighbour in mesh.neighbours(node) {
             let to_monitor = [node, neighbour.node].iter().any(|end| mesh.nodes[end].role == Role::Monitor);
-            let never_up = neighbour.role == Role::Receiver && mesh.format >= Format::Five;
+            let never_up = neighbour.role == Role::Receiver;
             let unseen = Seen { down: (now + grace, None), to_monitor, never_up, ..Seen::default() };
             let (seen, key) = (self.links.entry(neighbour.link).or_insert(unseen), mesh.key(neighbour.node));
             let roles = [mesh.nodes[&node].role, neighbour.role];
-            seen.tells_of_hold = mesh.format >= Format::Five
-                && matches!(roles, [Role::Source | Role::Relay, Role::Relay | Role::Keeper]);
+            seen.tells_of_hold = matches!(roles, [Role::Source | Role::Relay, Role::Relay | Role::Keeper]);
             if seen.key != key {
                 (seen.key, seen.false_at) = (key, None);
             }

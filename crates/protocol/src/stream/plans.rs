@@ -1,4 +1,4 @@
-//! A stream's recent plans, flooded from its source. From topology format 5 each travels as a change to one before it.
+//! A stream's recent plans, flooded from its source. Each travels as a change to one before it.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,7 +10,7 @@ use rankcast_carry::MissingPlan;
 use rankcast_evidence::Proof;
 use rankcast_plan::{BoundPlan, Plan, Turn};
 use rankcast_topology::{
-    Delta, Format, Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signature, Signed, StreamId, Unverified,
+    Delta, Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signature, Signed, StreamId, Unverified,
 };
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,7 @@ impl Plans {
     pub fn publish(&mut self, bound: BoundPlan, out: &mut Outbox) {
         let plan = &bound.plan;
         let same_turn = self.held.iter().find(|held| held.plan.turn.place == plan.turn.place);
-        let base = same_turn.or(self.held.front()).filter(|_| bound.mesh.format >= Format::Five);
+        let base = same_turn.or(self.held.front());
         let change = base.map(|BoundPlan { plan: base, .. }| {
             let (delta, signature) = (plan.signed().delta_from(base.signed()), plan.signed().signature());
             Change { hash: plan.hash(), base: base.hash(), delta, signature }

@@ -4,7 +4,7 @@ use rankcast_carry::Sender;
 use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
-use rankcast_topology::{Format, StreamId, Verified};
+use rankcast_topology::{StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, earliest};
 
 use super::{
@@ -96,7 +96,7 @@ impl Source {
         let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
-            let draft = if self.me.mesh.format >= Format::Five { draft.packed() } else { draft.clone() };
+            let draft = draft.packed();
             let plan = Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft }, &self.me.key);
             signed.push((plan.hash(), plan.turn));
             self.plans.publish(BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() }, out);

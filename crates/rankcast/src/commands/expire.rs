@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rankcast_node::folder;
-use rankcast_topology::{Format, Role};
+use rankcast_topology::Role;
 
 use super::log::with_key;
 use crate::{
@@ -32,7 +32,6 @@ pub fn run(Args { stream, before, topology, apply }: Args) -> Result<()> {
         let mut session = Session::open(Desk::open(&topology)?, &apply).await?;
         let in_force = session.in_force.clone();
         let id = in_force.stream_named(&stream).with_context(|| format!("no stream is named {stream:?}"))?;
-        ensure!(in_force.format >= Format::Five, "nothing was applied: this needs `format = 5`");
 
         let (name, nodes) = (in_force.stream_name(id), session.nodes().await?);
         let of_log = nodes.iter().filter(|node| matches!(node.role, Role::Source | Role::Keeper));

@@ -6,10 +6,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use rankcast_inventory::field;
 use rankcast_node::folder;
-use rankcast_topology::{
-    Format,
-    draft::{ANY_RUN, Order},
-};
+use rankcast_topology::draft::{ANY_RUN, Order};
 use tokio::time::Instant;
 use toml_edit::{DocumentMut, InlineTable, Item, TableLike, Value};
 
@@ -65,24 +62,14 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(edited.streams.contains_key(&id), absent());
 
         let mut order = Order { era: 0, writer, runs: Default::default() };
+        let survey = session.survey(id).await?;
+        let writer = order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?;
+        order.runs = survey.founders(&in_force, &edited, id, &writer)?;
         // Whether every node that the era needs runs already.
-        let mut is_ready = false;
-        let risk = if in_force.format.min(edited.format) >= Format::Five {
-            let survey = session.survey(id).await?;
-            let writer = order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?;
-            order.runs = survey.founders(&in_force, &edited, id, &writer)?;
-            is_ready = survey.reach(&writer, &in_force, &edited).is_some()
-                && order.runs.values().all(|run| run != ANY_RUN);
-            order.writer = Some(writer);
-            session.check_survivors(&order, &survey, &edited, id).await?
-        } else {
-            ensure!(
-                order.writer.is_none(),
-                "--writer needs format 5; run `rankcast takeover` after the restart"
-            );
-            session.check_all_run(&edited, id).await?;
-            format!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.")
-        };
+        let is_ready = survey.reach(&writer, &in_force, &edited).is_some()
+            && order.runs.values().all(|run| run != ANY_RUN);
+        order.writer = Some(writer);
+        let risk = session.check_survivors(&order, &survey, &edited, id).await?;
         let founders = Vec::from_iter(order.runs.keys().filter_map(|name| edited.node_named(name)));
         // A version that was signed and never applied may have used an era up.
         let last =

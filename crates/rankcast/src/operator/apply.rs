@@ -18,7 +18,7 @@ use rankcast_wire::{decode, encode};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Desk, KEY, changes, check_source_stays, review,
+    Desk, KEY, changes, review,
     seats::{check_order_can_open, check_quorum_stays},
     shutting_out,
 };
@@ -115,7 +115,6 @@ impl<'a> Session<'a> {
         self.desk.check_slips(&self.in_force, &next)?;
         self.check_reach(&next).await?;
         self.check_keepers(&next).await?;
-        self.check_removed(&next)?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         changes::renewed(&self.in_force, &next)
@@ -198,10 +197,7 @@ impl<'a> Session<'a> {
         }
         let deadline = deadline.max(Instant::now() + RECENT);
         self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await?;
-        self.check_nodes_until(deadline, |nodes| {
-            shutting_out::check_committed(nodes, &via.node, &before, next)
-        })
-        .await
+        self.check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next)).await
     }
 
     async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {
@@ -274,11 +270,6 @@ impl<'a> Session<'a> {
         .await
     }
 
-    /// Fails only if `check` still does once every node that runs has had time to speak.
-    pub(super) async fn check_nodes(&mut self, check: impl Fn(&[NodeStatus]) -> Result<()>) -> Result<()> {
-        self.check_nodes_until(Instant::now() + RECENT, check).await
-    }
-
     async fn check_nodes_until(
         &mut self,
         deadline: Instant,
@@ -298,27 +289,6 @@ impl<'a> Session<'a> {
                 verdict => return verdict,
             }
         }
-    }
-
-    /// A stream that is deleted with all its nodes passes, as they cannot stay without one.
-    fn check_removed(&self, next: &Mesh) -> Result<()> {
-        let kept = self.desk.left_by_merges(&self.in_force, next.version)?;
-        for (&id, stream) in &kept.streams {
-            let one_stays =
-                stream.sources.iter().chain(&stream.keepers).any(|it| next.nodes.contains_key(it));
-            if one_stays || next.streams.contains_key(&id) {
-                check_source_stays(&kept, next, id).map_err(|refusal| {
-                    anyhow!(
-                        "nothing was applied: {refusal}. To delete the stream, stop all its nodes and remove them with it, and \
-                         add any again in a later version. If `topology sign` has signed this already, begin where you \
-                         sign: move history/topology-{}.signed over topology.signed, and put topology.toml back as it \
-                         was then",
-                        self.in_force.version
-                    )
-                })?;
-            }
-        }
-        Ok(())
     }
 
     /// A node that cannot read the next version would be left behind, with no live traffic.

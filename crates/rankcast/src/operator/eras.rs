@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rankcast_topology::{Format, Mesh, NodeId, PublicKey, StreamId, Topology};
+use rankcast_topology::{Mesh, NodeId, PublicKey, StreamId, Topology};
 
 use rankcast_wire::era_start;
 
@@ -13,7 +13,7 @@ use super::Desk;
 const LEAST_LEAP: u16 = 8;
 /// Two sides that both leap meet once in this many. More would soon take numbers past what JSON's readers hold exactly.
 const LEAPS: u8 = 64;
-/// Numbers pass 2^53 at era 512. From format 6 [offsets](Topology::era_offsets) keep two sides' numbers apart, and
+/// Numbers pass 2^53 at era 512. [Offsets](Topology::era_offsets) keep two sides' numbers apart, and
 /// leaps only let one side go on when they meet. So they end here, which leaves over 300 orders.
 const LAST_LEAP: u16 = 128;
 
@@ -47,8 +47,7 @@ impl Desk {
                 .take_while(|past| past.as_ref().is_none_or(is_of_era))
                 .any(|past| past.is_none_or(|past| keepers(&past, stream) != present));
         let mixed = present.iter().chain(&spares).fold(0, |mixed, key| mixed ^ key.0[0]);
-        let may_leap = era < LAST_LEAP || next.format < Format::Six;
-        let step = if changed && may_leap { LEAST_LEAP + u16::from(mixed % LEAPS) } else { 1 };
+        let step = if changed && era < LAST_LEAP { LEAST_LEAP + u16::from(mixed % LEAPS) } else { 1 };
         era.checked_add(step).context("the stream has used up its eras")
     }
 

@@ -22,7 +22,7 @@ use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{
-    DeploymentId, Draft, Format, Mesh, NodeId, PublicKey, Role, StreamId, Topology,
+    DeploymentId, Draft, Format, Mesh, PublicKey, Role, Topology,
     text::{self, Text},
 };
 
@@ -57,27 +57,6 @@ pub fn review(old: Option<&Mesh>, new: &Topology) {
     let old = old.map(|mesh| &***mesh);
     let changes = old.into_iter().flat_map(|old| changes::describe(old, new));
     changes.chain(capacity::shortfalls(old, new)).for_each(|line| println!("  {line}"));
-}
-
-/// Format 4 has no room to dismiss a removed source. So there one that goes with most of its keepers can go on
-/// committing to them, and its publishers never move.
-fn check_source_stays(before: &Topology, next: &Topology, stream: StreamId) -> Result<()> {
-    let removed = |ids: &[NodeId]| {
-        let ids = ids.iter().filter(|id| !next.nodes.contains_key(id));
-        Vec::from_iter(ids.filter_map(|id| Some(before.nodes.get(id)?.name.as_str())))
-    };
-    let stream = &before.streams[&stream];
-    let (sources, keepers) = (removed(&stream.sources), removed(&stream.keepers));
-    ensure!(
-        next.format >= Format::Five || sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
-        "removed nodes are not told, so {} could go on acknowledging batches that nobody gets, with {}. Keep the \
-         source in topology.toml, linked to the new keepers, sign and apply that, and remove it once it has that \
-         version. Or, if it is gone for good, first sign and apply a version that removes only the source, and then \
-         sign and apply the rest",
-        sources.join(" or "),
-        keepers.join(", ")
-    );
-    Ok(())
 }
 
 /// A `topology.toml`, and the last version that was signed from it.
@@ -181,6 +160,11 @@ impl Desk {
             let own = previous.filter(|own| own.deployment == other.deployment);
             let own =
                 own.ok_or_else(|| anyhow!("no version of deployment {} is signed here", other.deployment))?;
+            ensure!(
+                own.format.min(other.format) >= Format::OLDEST_LIVE,
+                "one side of the fork has a format below 6, whose batches do not say enough about their addressees. Merge \
+                 it with release 0.6.0, and then raise the format"
+            );
             previous = Some(own.base_of_merge(other));
         }
         let signed = self.draft()?.sign(previous.as_ref(), &folder::read_key(&key)?);
@@ -191,8 +175,6 @@ impl Desk {
                 .vouch(signed.signed().clone())
                 .context("sign with a key that is an operator's on both sides")?;
         } else if let Some(before) = &self.signed {
-            let mut staying = before.streams.keys().filter(|id| signed.streams.contains_key(id));
-            staying.try_for_each(|&id| check_source_stays(before, &signed, id))?;
             self.check_eras(before, &signed)?;
         }
         Ok(signed)

@@ -141,24 +141,6 @@ impl Session<'_> {
         Ok(Survey::of(&self.nodes().await?, &self.in_force, stream))
     }
 
-    /// Format 4 has no room for names, so there an era begins only with every listed keeper.
-    pub async fn check_all_run(&mut self, next: &Topology, stream: StreamId) -> Result<()> {
-        let stays = |&&keeper: &&_| next.key(keeper) == self.in_force.key(keeper);
-        let listed =
-            Vec::from_iter(next.streams[&stream].keepers.iter().filter(stays).map(|&it| next.node_name(it)));
-        self.check_nodes(|nodes| {
-            let away = nodes.iter().filter(|node| node.unheard && listed.contains(&node.name));
-            let away = Vec::from_iter(away.map(|node| node.name.as_str())).join(", ");
-            ensure!(
-                away.is_empty(),
-                "nothing was applied: at format 4 a restart of the log needs every listed keeper, and nothing is heard \
-                 of {away}. Start it, or take it out of topology.toml, where two keepers will do for this"
-            );
-            Ok(())
-        })
-        .await
-    }
-
     /// Waits for the order's era to begin, and returns whether it has. It fails once it never can.
     pub async fn await_order(&mut self, order: &Order, stream: StreamId, deadline: Instant) -> Result<bool> {
         loop {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankcast_protocol::status::{Log, NodeStatus, Seats, State, Status};
-use rankcast_topology::{Format, Role, StreamId, Topology, majority_of};
+use rankcast_topology::{Role, StreamId, Topology, majority_of};
 
 use super::apply::RECENT;
 
@@ -69,14 +69,14 @@ pub fn check_quorum_stays(
         in_force.node_named(name).is_some_and(|id| topology.keeper_key(stream, id).is_some())
     };
     let reported = reported_seats(nodes, in_force, stream);
-    // Format 4 reports no seats, and has no spares. A keeper that reports none holds no log.
+    // A keeper that reports no seats holds no log.
     let is_heard = |name: &String| {
         reports(nodes, in_force, stream, Duration::MAX).iter().any(|(_, log)| log.runs.contains_key(name))
     };
     let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
     let unknown = Vec::from_iter(members.filter(|name| !keeps(next, name) && !is_heard(name)));
     ensure!(
-        reported.is_some() || unknown.is_empty() || in_force.format < Format::Five,
+        reported.is_some() || unknown.is_empty(),
         "nothing was applied: this node does not know which keepers of stream {0} have seats, so the stream might halt \
          without {1}. Go through a monitor, or one of the stream's sources. If all its keepers are lost, run \
          `rankcast log restart {0}`",

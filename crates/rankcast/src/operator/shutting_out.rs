@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use rankcast_protocol::status::{self, NodeStatus};
-use rankcast_topology::{Format, Mesh, Role, Stream, StreamId, Topology, majority_of};
+use rankcast_topology::{Mesh, Role, Stream, StreamId, Topology, majority_of};
 
 /// The streams in which `next` revokes a source's key, and discards none of what that key has signed.
 pub fn undiscarded<'a>(before: &'a Topology, next: &Topology) -> Vec<&'a str> {
@@ -57,16 +57,12 @@ pub fn check_in_effect(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> 
 }
 
 /// Fails if a batch that was under way could yet be committed to a group as it was before. It is signed with its
-/// addressees, and whoever writes next may commit it. Sources of release 0.5.0 do not say when that is over, and a monitor
-/// of that release does not pass it on.
-pub fn check_committed(nodes: &[NodeStatus], monitor: &str, before: &Topology, next: &Mesh) -> Result<()> {
-    let is_old = |node: &NodeStatus| node.name == monitor && !node.knows(Format::Six);
-    for log in logs(nodes, before, next).filter(|_| !nodes.iter().any(is_old)) {
+/// addressees, and whoever writes next may commit it.
+pub fn check_committed(nodes: &[NodeStatus], before: &Topology, next: &Mesh) -> Result<()> {
+    for log in logs(nodes, before, next) {
         let version = next.grouped_since(log.stream);
-        let has_committed = |node: &NodeStatus| {
-            node.log.as_ref().is_some_and(|log| log.committed_version >= Some(version))
-                || !node.knows(Format::Six)
-        };
+        let has_committed =
+            |node: &NodeStatus| node.log.as_ref().is_some_and(|log| log.committed_version >= Some(version));
         let mut sources = log.members.iter().filter(|node| node.role == Role::Source);
         ensure!(
             !is_news(version, log.stream, before, next)
@@ -186,27 +182,6 @@ mod tests {
         sample.draft.streams[0].sealed = true;
         let second = sample.after(&first);
         assert!(check_in_effect(&[], &second, &sample.after(&second)).is_err());
-    }
-
-    #[test]
-    fn only_the_monitor_that_is_asked_excuses_a_change_of_groups_from_its_commit_by_being_old() {
-        let sample = Sample::new().stream("s", &["r"]).attach("new", Role::Monitor, &["r"]);
-        let mut sample = sample.attach("old", Role::Monitor, &["r"]).receiver("x", &["r"]);
-        sample.draft.nodes.last_mut().unwrap().groups = vec!["east".into()];
-        let first = sample.mesh();
-        sample.draft.nodes.last_mut().unwrap().groups.clear();
-        let next = sample.after(&first);
-        let status = |node: &rankcast_topology::Node| {
-            json!({
-                "name": node.name, "role": node.role, "version": 2, "unheard": false, "rates": {}, "streams": {},
-                "counters": { "newest_format": if node.name == "old" { 5 } else { 6 } },
-            })
-        };
-        let nodes: Vec<_> = serde_json::from_value(next.nodes.values().map(status).collect()).unwrap();
-        assert_eq!(
-            ["old", "new"].map(|via| check_committed(&nodes, via, &first, &next).is_ok()),
-            [true, false]
-        );
     }
 
     #[test]

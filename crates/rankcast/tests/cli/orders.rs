@@ -4,19 +4,16 @@ use std::{fs, process::Stdio};
 
 use rankcast_protocol::status::{State, Status};
 
-use crate::{
-    grid::{Grid, NODES, eventually},
-    reshaping::delete,
-};
+use crate::grid::{Grid, NODES, eventually};
 
 const ORDER: &str = "log restart north --yes --wait 50s";
 
-/// A deployment that has never run, whose first version has format 4.
-pub fn at_format_four() -> Grid {
+/// A deployment that has never run, whose first version has format 6.
+fn at_format_six() -> Grid {
     let grid = Grid::new();
     fs::remove_file(grid.path("topology.signed")).unwrap();
     fs::remove_dir_all(grid.path("history")).unwrap();
-    grid.write("topology.toml", format!("format = 4\n{}", grid.read("topology.toml")));
+    grid.write("topology.toml", format!("format = 6\n{}", grid.read("topology.toml")));
     grid.ok("topology sign");
     for node in NODES.split(' ') {
         fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
@@ -88,19 +85,6 @@ fn a_printed_order_is_signed_elsewhere_and_applied_without_a_key() {
     grid.edit("topology.toml", "era = 0\n", &format!("era = 0\n{line}"));
     grid.ok("topology sign --key offline.key");
     assert!(grid.ok("topology apply --yes --wait 0s").contains("era 0 -> 1"));
-    grid.publish("b");
-    grid.delivers("receiver-2", "a b");
-}
-
-#[test]
-fn at_format_four_an_order_does_without_a_dead_keeper_that_leaves_the_list() {
-    let mut grid = at_format_four();
-    halt(&mut grid);
-    let refused = || grid.run("log restart north", b"").err.contains("nothing is heard of keeper-3.");
-    eventually("the monitor to miss it", refused);
-    grid.edit("topology.toml", ", \"keeper-3\"]\nrate", "]\nrate");
-    delete(&grid, "\"keeper-3\"");
-    grid.ok(ORDER);
     grid.publish("b");
     grid.delivers("receiver-2", "a b");
 }
@@ -205,11 +189,10 @@ fn an_order_is_not_applied_while_a_keeper_that_it_names_is_down() {
 
 #[test]
 fn an_order_that_is_refused_for_its_format_leaves_nothing_signed() {
-    let mut grid = at_format_four();
-    grid.edit("topology.toml", "format = 4", "format = 5");
+    let mut grid = at_format_six();
     grid.start_all();
-    eventually("format 5", || grid.run("topology apply --yes", b"").status.success());
-    grid.edit("topology.toml", "format = 5", "format = 6");
+    grid.publish("a");
+    grid.edit("topology.toml", "format = 6", "format = 7");
     let files = || ["topology.toml", "topology.signed"].map(|file| fs::read(grid.path(file)).unwrap());
     let before = files();
     grid.fails(&format!("{ORDER} --via source-1"), "only a monitor knows whether every node is upgraded");

@@ -5,10 +5,7 @@ use std::time::Duration;
 use rankcast_client::{Publisher, Unconfirmed, Wait};
 use rustix::process::Signal;
 
-use crate::{
-    grid::{Grid, PATIENCE},
-    orders::at_format_four,
-};
+use crate::grid::{Grid, PATIENCE};
 
 /// A deployment in which `receiver-1` is the group `east`.
 pub fn with_a_group() -> Grid {
@@ -48,14 +45,6 @@ fn publish_succeeds_only_once_all_that_it_names_have_the_batch() {
     let job =
         grid.pipe("publish source-1 --timeout 50s --format lines --wait all", "x\n".repeat(3000).as_bytes());
     assert_eq!(String::from_utf8(job).unwrap().matches("confirmed").count(), 3000);
-}
-
-#[test]
-fn at_format_four_a_wait_is_refused_before_anything_is_sent() {
-    let mut grid = at_format_four();
-    grid.start_all();
-    grid.publish("a");
-    assert!(failure(&grid, "--wait all").contains("nothing was sent: receipts need `format = 5`"));
 }
 
 #[tokio::test]

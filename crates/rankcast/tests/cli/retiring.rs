@@ -5,7 +5,6 @@ use std::fs;
 use crate::{
     grid::{Grid, eventually},
     operating::second_desk,
-    orders::at_format_four,
     reshaping::delete,
 };
 
@@ -119,27 +118,6 @@ fn a_removed_source_stops_though_its_links_had_their_own_addresses_and_it_missed
     grid.ok(ORDER);
     start_with_the_last_version(&mut grid, "relay-1 relay-2");
     is_dismissed(&grid);
-}
-
-#[test]
-fn at_format_four_a_source_is_not_removed_together_with_keepers_that_it_could_go_on_with() {
-    let mut grid = at_format_four();
-    grid.start_all();
-    grid.publish("a");
-    replace_two_keepers(&grid);
-    let with_the_source = grid.read("topology.toml");
-    remove_the_source(&grid);
-    grid.fails(ORDER, "source-1 could go on acknowledging");
-    grid.edit("topology.toml", "era = 0", "era = 80");
-    grid.fails("topology sign", "source-1 could go on acknowledging");
-    grid.write("topology.toml", with_the_source);
-    grid.ok(ORDER);
-    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
-    grid.ok(APPLY);
-    eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
-    remove_the_source(&grid);
-    grid.ok(APPLY);
-    assert!(!grid.run("publish source-1 --id refused --timeout 2s", b"x").status.success());
 }
 
 #[test]

@@ -64,7 +64,7 @@ fn a_corrected_slip_costs_no_batch_and_no_node() {
 
 #[test]
 fn no_format_lets_a_corrected_slip_through() {
-    for format in [4, 5] {
+    for format in [6, 7] {
         let grid = monitor_at(format);
         let (old, new) = (grid.ok("keygen show source-1"), grid.ok("keygen rotate source-1"));
         grid.edit("topology.toml", old.trim(), new.trim());
@@ -88,12 +88,12 @@ fn no_format_lets_a_corrected_slip_through() {
 
 #[test]
 fn an_expiry_or_a_format_that_was_signed_and_taken_out_again_does_not_come_into_force() {
-    let grid = monitor_at(5);
+    let grid = monitor_at(6);
     for (harm, old, new) in [
         ("north would expire its batches before 9", "era = 0", "era = 0\nexpire_before = 9"),
-        ("the format would be 6", "\nt = 4", "\nt = 4\nformat = 6"),
+        ("the format would be 7", "\nt = 4", "\nt = 4\nformat = 7"),
     ] {
-        grid.write("topology.toml", grid.read("topology.toml").replace("\nformat = 5", ""));
+        grid.write("topology.toml", grid.read("topology.toml").replace("\nformat = 6", ""));
         sign_and_correct(&grid, |grid| grid.edit("topology.toml", old, new));
         grid.fails(APPLY_NOW, harm);
         go_back(&grid);
@@ -152,7 +152,7 @@ fn merge_with_a_new_stream(format: u8, desk: &str, at_bob: impl Fn(&Grid, &str))
 
 #[test]
 fn a_merge_from_either_side_keeps_a_stream_that_one_has_added() {
-    for (format, desk) in [(5, "."), (5, "bob"), (6, "."), (6, "bob")] {
+    for (format, desk) in [(7, "."), (7, "bob"), (6, "."), (6, "bob")] {
         let report =
             merge_with_a_new_stream(format, desk, |grid, file| grid.edit(file, "rate = 2000", "rate = 1000"));
         assert!(!report.contains("anew"), "{report}");
@@ -200,8 +200,7 @@ fn fork_of_relays_and_a_stream(format: u8) -> Grid {
 
 #[test]
 fn a_merge_that_keeps_the_other_sides_new_stream_keeps_its_own_sides_undisputed_nodes_too() {
-    // Below format 6 the stream's four nodes dispute as many ids.
-    for (format, kept) in [(5, 4..5), (6, 0..5)] {
+    for (format, kept) in [(7, 0..5), (6, 0..5)] {
         let report = fork_of_relays_and_a_stream(format).ok("topology sign --merge bob/topology.signed");
         assert!(!report.contains("starts anew"), "{report}");
         kept.for_each(|at| assert!(!report.contains(&format!("node r{at} is added anew")), "{report}"));
@@ -242,7 +241,7 @@ fn a_merge_keeps_the_streams_that_each_side_has_added() {
 
 #[test]
 fn a_machine_that_has_never_seen_a_slip_does_not_let_it_through() {
-    let grid = monitor_at(5);
+    let grid = monitor_at(6);
     second_desk(&grid);
     sign_and_correct(&grid, misspell);
     grid.ok("topology sign");
@@ -252,7 +251,7 @@ fn a_machine_that_has_never_seen_a_slip_does_not_let_it_through() {
 
 #[test]
 fn a_merge_with_the_slip_says_that_it_was_meant_and_excuses_no_other() {
-    for format in [4, 5] {
+    for format in [6, 7] {
         let grid = monitor_at(format);
         sign_and_correct(&grid, misspell);
         grid.ok("topology sign --merge history/topology-2.signed");
@@ -268,7 +267,7 @@ fn a_merge_with_the_slip_says_that_it_was_meant_and_excuses_no_other() {
 #[test]
 fn a_merge_that_adds_a_node_anew_is_applied_on_either_side() {
     for (desk, other) in [(".", "bob"), ("bob", ".")] {
-        let grid = monitor_at(4);
+        let grid = monitor_at(6);
         second_desk(&grid);
         grid.edit("topology.toml", "\nt = 4", "\nt = 3");
         grid.ok(APPLY_NOW);
@@ -286,7 +285,7 @@ fn a_merge_that_adds_a_node_anew_is_applied_on_either_side() {
 
 #[test]
 fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
-    let mut grid = monitor_at(4);
+    let mut grid = monitor_at(6);
     grid.start("relay-1 keeper-1 keeper-2 keeper-3");
     second_desk(&grid);
     grid.edit("topology.toml", "\nt = 4", "\nt = 3");
@@ -304,7 +303,7 @@ fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
 
 #[test]
 fn what_is_signed_is_applied_without_a_key_whatever_numbers_were_given_up() {
-    let grid = monitor_at(4);
+    let grid = monitor_at(6);
     second_desk(&grid);
     for (from, to) in [("rate = 2000", "rate = 1200"), ("rate = 1200", "rate = 120")] {
         grid.edit("bob/topology.toml", from, to);

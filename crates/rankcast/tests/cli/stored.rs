@@ -11,8 +11,10 @@ use rustix::process::getuid;
 use crate::grid::{Grid, NODES, copy, eventually};
 
 const RELEASES: [&str; 7] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0", "0.5.0", "0.6.0"];
+/// The first release whose keepers note their addresses on their disks.
+const FIRST_BOUND: usize = 4;
 /// The first release whose topology runs as it is.
-const OLDEST_LIVE: usize = 4;
+const OLDEST_LIVE: usize = 6;
 
 fn left_by(release: &str) -> Grid {
     let grid = Grid::empty();
@@ -22,32 +24,33 @@ fn left_by(release: &str) -> Grid {
 
 /// Runs a test on what each release from the `first` on left, made ready as the manual says.
 fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
-    for release in &RELEASES[first.min(OLDEST_LIVE)..OLDEST_LIVE] {
-        // The addresses change too, so that tests can run side by side.
+    for (nth, release) in RELEASES.iter().enumerate().skip(first) {
+        // Later disks know their addresses, so tests take turns there. Elsewhere they run side by side.
+        let turn = env::temp_dir().join(format!("rankcast-stored-{}.lock", getuid().as_raw()));
+        let turn = (nth >= FIRST_BOUND).then(|| File::create(turn).unwrap());
+        turn.iter().for_each(|turn| turn.lock().unwrap());
         let mut grid = left_by(release);
-        let draft = grid.read("topology.toml").replace("127.77.0.1", &grid.address);
-        grid.write("topology.toml", format!("format = 5\n{draft}"));
-        grid.ok("topology sign");
-        for node in NODES.split(' ') {
-            fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+        if nth < OLDEST_LIVE {
+            let address = if turn.is_some() { "127.77.0.1" } else { &grid.address };
+            let draft = grid.read("topology.toml").replace("127.77.0.1", address);
+            grid.write("topology.toml", format!("format = 7\n{draft}"));
+            grid.ok("topology sign");
+            for node in NODES.split(' ') {
+                fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+            }
         }
         test(&mut grid);
     }
-    // These start as they were left, at the same addresses, so tests take turns.
-    let turn =
-        File::create(env::temp_dir().join(format!("rankcast-stored-{}.lock", getuid().as_raw()))).unwrap();
-    turn.lock().unwrap();
-    RELEASES[first.max(OLDEST_LIVE)..].iter().for_each(|release| test(&mut left_by(release)));
 }
 
 #[test]
 fn a_node_and_the_doctor_say_how_to_leave_an_older_format_and_change_nothing() {
     for grid in RELEASES[..OLDEST_LIVE].iter().copied().map(left_by) {
         let events = grid.read("keeper-1/events.jsonl");
-        grid.fails("node keeper-1", "apply `format = 4` first");
+        grid.fails("node keeper-1", "apply `format = 6`");
         let doctor = grid.run("doctor keeper-1", b"");
         assert!(
-            !doctor.status.success() && String::from_utf8(doctor.out).unwrap().contains("set `format = 5`")
+            !doctor.status.success() && String::from_utf8(doctor.out).unwrap().contains("set `format = 7`")
         );
         assert_eq!(grid.read("keeper-1/events.jsonl"), events);
     }
@@ -61,10 +64,10 @@ fn keys_topologies_events_proofs_and_headers_open() {
             assert!(topology.contains(grid.ok(&format!("keygen show {key}")).trim()), "{key}");
         }
         let check = grid.ok("topology check");
-        // A format that no node runs is raised to 4, and nothing else changes.
+        // A format that no node runs is raised to 6, and nothing else changes.
         let changes =
             Vec::from_iter(check.lines().filter(|line| line.trim_start().starts_with(['+', '-', '~'])));
-        let is_raised = matches!(changes[..], [only] if only.contains("format") && only.ends_with("-> 4"));
+        let is_raised = matches!(changes[..], [only] if only.contains("format") && only.ends_with("-> 6"));
         assert!(is_raised || check.contains("It is signed, as version 3"), "{check}");
         assert_eq!(grid.ok("events monitor --without progress"), grid.read("monitor/events.jsonl"));
 

@@ -1,4 +1,4 @@
-//! A release and today's build, side by side in one mesh. `.ci/upgrade` runs these from 0.4.0 and from 0.5.0.
+//! Release 0.6.0 and today's build, side by side in one mesh. `.ci/upgrade` runs these.
 
 use std::{
     env,
@@ -23,7 +23,7 @@ use rustix::process::Signal;
 use crate::grid::{Grid, NODES, PATIENCE, Running, eventually, noise};
 
 /// The last step of an upgrade, which is refused while any node is left.
-const NEWEST: &str = "format = 6\n";
+const NEWEST: &str = "format = 7\n";
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 /// The stream's sources and keepers, which go first.
 const LOG: &str = "keeper-1 keeper-2 keeper-3 source-1 standby-1";
@@ -37,9 +37,8 @@ fn released() -> PathBuf {
 fn released_mesh() -> (Grid, PathBuf) {
     let mut grid = Grid::empty();
     let today = mem::replace(&mut grid.binary, released());
-    // These tests choose the writer, as operators of 0.4.0 must.
-    let failover = if grid.ok("--version").contains("0.4.0") { "" } else { " --manual-failover" };
-    grid.ok(&format!("init . --address {}{failover}", grid.address));
+    // These tests choose the writer.
+    grid.ok(&format!("init . --address {} --manual-failover", grid.address));
     grid.start_all();
     (grid, today)
 }
@@ -149,7 +148,7 @@ fn is_refused_for(grid: &Grid, node: &str) {
     grid.write("topology.toml", draft);
 }
 
-fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item = &'a str>, formats: &[&str]) {
+fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item = &'a str>) {
     let (mut grid, today) = released_mesh();
     let load = Load::start(&grid);
     grid.binary = today;
@@ -175,14 +174,11 @@ fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item =
         load.flows_live(&grid);
         applies(&grid, step);
     }
-    let draft = grid.read("topology.toml");
-    for (format, source) in formats.iter().zip(["source-1", "standby-1"]) {
-        grid.write("topology.toml", format!("{format}{draft}"));
-        grid.ok("topology apply --yes --all --wait 50s");
-        load.flows_live(&grid);
-        grid.ok(&format!("takeover {source}"));
-        load.flows_live(&grid);
-    }
+    grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
+    grid.ok("topology apply --yes --all --wait 50s");
+    load.flows_live(&grid);
+    grid.ok("takeover source-1");
+    load.flows_live(&grid);
     load.finish(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
@@ -208,7 +204,7 @@ fn a_loaded_mesh_is_upgraded_with_its_log_first() {
         grid.kill(LOG);
         grid.start(LOG);
     };
-    upgrade(together, OTHERS.split(' '), &["format = 5\n", NEWEST]);
+    upgrade(together, OTHERS.split(' '));
 }
 
 #[test]
@@ -219,14 +215,14 @@ fn nothing_is_lost_if_the_log_is_upgraded_one_node_at_a_time() {
             for node in nodes {
                 grid.kill(node);
                 grid.start(node);
-                // Publishing may halt in a mix, so there is nothing to wait for. This gives the two builds time to meet.
+                // This gives the two builds time to meet.
                 thread::sleep(Duration::from_secs(2));
             }
         }
     };
     thread::scope(|scope| {
-        scope.spawn(|| upgrade(in_turn(LOG.split(' ').collect()), OTHERS.rsplit(' '), &[NEWEST]));
-        upgrade(in_turn(LOG.rsplit(' ').collect()), OTHERS.rsplit(' '), &[NEWEST]);
+        scope.spawn(|| upgrade(in_turn(LOG.split(' ').collect()), OTHERS.rsplit(' ')));
+        upgrade(in_turn(LOG.rsplit(' ').collect()), OTHERS.rsplit(' '));
     });
 }
 
@@ -297,56 +293,6 @@ fn a_command_that_was_marked_but_unsent_when_the_upgrade_halted_the_log_keeps_it
 
 #[test]
 #[ignore = "needs a release's binary"]
-fn a_command_keeps_its_age_through_a_halt_of_over_a_minute() {
-    a_command_outlasts_a_halt(true, 65);
-}
-
-/// Publishes a command, kills and upgrades some of the log, and reads the command once the release's ties have lapsed.
-fn assert_fresh_after_half_an_upgrade(killed: &str, upgraded: &str) {
-    let (mut grid, today) = released_mesh();
-    grid.pipe("publish source-1 --format lines --valid-for 1h --timeout 50s", b"before");
-    grid.delivers("receiver-1", "before");
-    grid.binary = today;
-    grid.kill(killed);
-    grid.start(upgraded);
-    thread::sleep(Duration::from_secs(3));
-    let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 1");
-    assert!(events.contains(r#""stale":false"#), "known bug: it counts as stale: {events}");
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: publishing halts")]
-fn from_0_4_publishing_goes_on_while_only_the_source_is_upgraded() {
-    let (mut grid, today) = released_mesh();
-    grid.pipe("publish source-1 --timeout 50s", b"before");
-    grid.binary = today;
-    grid.kill("source-1");
-    grid.start("source-1");
-    assert!(
-        grid.run("publish source-1 --timeout 5s", b"mixed").status.success(),
-        "known bug: publishing halts"
-    );
-}
-
-/// Only the release's code handles the command, from the log to the subscriber.
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: it counts as stale")]
-fn from_0_4_a_command_keeps_its_age_while_the_release_serves_it_from_a_halted_log() {
-    assert_fresh_after_half_an_upgrade("keeper-1 keeper-2", "keeper-1 keeper-2");
-}
-
-/// The receiver knows the old writer's clock and the old keepers' runs, and none of those is left.
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: it counts as stale")]
-fn from_0_4_a_command_keeps_its_age_if_its_writer_does_not_come_back_from_the_upgrade() {
-    assert_fresh_after_half_an_upgrade(LOG, "keeper-1 keeper-2 keeper-3 standby-1");
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
 fn either_builds_commands_resume_from_the_others_position_at_every_stage_of_an_upgrade() {
     let (mut grid, today) = released_mesh();
     for (stage, nodes) in [None, Some(LOG), Some(OTHERS), None].into_iter().enumerate() {
@@ -364,8 +310,7 @@ fn either_builds_commands_resume_from_the_others_position_at_every_stage_of_an_u
             grid.binary = binary;
             let batch = format!("{stage}.{turn}");
             grid.pipe("publish source-1 --timeout 50s", batch.as_bytes());
-            let run =
-                grid.run("subscribe receiver-1 --format raw --from oldest --position at --count 1", b"");
+            let run = grid.run("subscribe receiver-1 --from oldest --position at --count 1 --exec cat", b"");
             assert!(run.status.success() && run.out == batch.as_bytes(), "{batch}: {}", run.err);
         }
     }
@@ -394,7 +339,6 @@ async fn a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers() {
 #[ignore = "needs a release's binary"]
 async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_as_not_sent() {
     let (grid, _) = released_mesh();
-    // An older source leaves the call open through these.
     let mut first = crate::outcomes::open(&grid, "source-1").await;
     grid.ok("takeover standby-1");
     grid.pipe("publish standby-1 --id shared", b"other");
@@ -412,10 +356,6 @@ async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_
 #[ignore = "needs a release's binary"]
 fn groups_change_through_the_releases_monitor_once_the_log_is_upgraded() {
     let (mut grid, today) = released_mesh();
-    // Release 0.4.0 has no groups.
-    if grid.ok("--version").contains("0.4.0") {
-        return;
-    }
     grid.binary = today;
     grid.kill(LOG);
     grid.start(LOG);
@@ -425,116 +365,4 @@ fn groups_change_through_the_releases_monitor_once_the_log_is_upgraded() {
         grid.edit("topology.toml", from, to);
         grid.ok("topology apply --yes --all --wait 20s");
     }
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
-fn apply_takes_a_sealed_streams_key_from_an_operator_whom_the_release_left_with_it() {
-    let (mut grid, today) = released_mesh();
-    // Release 0.4.0 seals no stream.
-    if grid.ok("--version").contains("0.4.0") {
-        return;
-    }
-    grid.edit("topology.toml", "name = \"north\"\n", "name = \"north\"\nsealed = true\n");
-    let [old, new] = ["show operator.key", "operator next.key"].map(|it| grid.ok(&format!("keygen {it}")));
-    grid.edit("topology.toml", old.trim(), new.trim());
-    grid.ok("topology apply --yes --all --wait 50s");
-    grid.binary = today;
-    for expected in ["From version 2 to 3", "Nothing changes"] {
-        assert!(grid.ok("topology apply --key next.key --yes --all --wait 50s").contains(expected));
-    }
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: it runs an expired command")]
-fn from_0_5_the_releases_subscriber_runs_no_command_that_expired_in_its_read_ahead() {
-    let mut grid = crate::consumers::running();
-    grid.publish("a unwanted");
-    grid.delivers("receiver-1", "a unwanted");
-    grid.write("after-a", "");
-    let today = mem::replace(&mut grid.binary, released());
-    let mut old = grid.spawn("subscribe receiver-1 --from oldest --exec ./act --count 2");
-    grid.binary = today;
-    eventually("the command", || grid.path("held").exists());
-    eventually("the order", || {
-        grid.run("log expire north --before 3 --yes --all --wait 50s", b"").status.success()
-    });
-    grid.publish("b");
-    grid.delivers("receiver-1", "b");
-    fs::remove_file(grid.path("held")).unwrap();
-    old.wait();
-    assert_eq!(crate::consumers::acted(&grid), "a b", "known bug: it runs an expired command");
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: it waits by name")]
-fn from_0_5_the_releases_wait_is_not_confirmed_by_another_receiver_that_takes_the_name() {
-    let mut grid = Grid::running_with_manual_failover();
-    grid.kill("receiver-2");
-    grid.write("command", "a");
-    let today = mem::replace(&mut grid.binary, released());
-    let mut old = grid.spawn("publish source-1 --wait receiver-2 --timeout 120s command");
-    grid.binary = today;
-    old.prints("1");
-    // It asks again only once the name has passed.
-    old.signal(Signal::STOP);
-    grid.kill("source-1");
-    grid.start("source-1");
-    grid.publish("b");
-    crate::reused_names::delete(&grid);
-    crate::reused_names::pass_name(&mut grid);
-    old.signal(Signal::CONT);
-    assert!(!old.wait().success(), "known bug: it waits by name");
-}
-
-/// `log restart` refuses an order through a source by this list, if a keeper on it would be left out.
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: an order cannot tell which keepers run")]
-fn from_0_5_a_source_tells_an_order_which_keepers_may_be_running() {
-    let (mut grid, today) = released_mesh();
-    grid.binary = today;
-    let keepers = status(&grid, "source-1").linked_keepers;
-    assert!(keepers.is_some(), "known bug: an order cannot tell which keepers run");
-}
-
-#[test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: it waits at the damaged batch")]
-fn from_0_5_a_subscriber_passes_a_damaged_batch_beside_an_old_keeper() {
-    let (mut grid, today) = released_mesh();
-    grid.kill(NODES);
-    grid.start("keeper-2");
-    let released = mem::replace(&mut grid.binary, today.clone());
-    grid.start("source-1 keeper-1 keeper-3 relay-1 relay-2 monitor");
-    ["first", "damaged", "sound", "last"].into_iter().for_each(|word| grid.publish(word));
-    eventually("the first keeper", || {
-        status(&grid, "keeper-1").nodes[0].streams.values().any(|it| it.newest == 4)
-    });
-    grid.kill("source-1 keeper-1 keeper-2 keeper-3 relay-1 relay-2");
-    ["keeper-2/data", "keeper-3/data"].iter().for_each(|data| fs::remove_dir_all(grid.path(data)).unwrap());
-    for file in fs::read_dir(grid.path("keeper-1/data")).unwrap().map(|it| it.unwrap().path()) {
-        let mut bytes = fs::read(&file).unwrap();
-        if let Some(at) = bytes.windows(7).position(|text| text == b"damaged") {
-            bytes[at] ^= 1;
-            fs::write(file, bytes).unwrap();
-        }
-    }
-    grid.binary = released;
-    grid.start("keeper-2");
-    grid.binary = today;
-    grid.start("source-1 keeper-1 keeper-3 relay-1 relay-2 receiver-1");
-    eventually("the order", || grid.run("log restart north --yes --wait 20s", b"").status.success());
-    grid.publish("new");
-    let mut subscribe = grid.command("subscribe receiver-1 --from oldest --stale --format lines");
-    let _subscriber = Running(subscribe.stdout(File::create(grid.path("got")).unwrap()).spawn().unwrap());
-    let got = || grid.read("got");
-    eventually("the first batch", || got().contains("first"));
-    let passes = (0..50).any(|_| {
-        thread::sleep(Duration::from_millis(100));
-        got().contains("new")
-    });
-    assert!(passes, "known bug: it waits at the damaged batch");
 }

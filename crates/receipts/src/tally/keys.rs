@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use rankcast_topology::{Format, NodeId, StreamId};
+use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{Identity, Time};
 
 use crate::message::LetterKey;
@@ -22,7 +22,7 @@ pub(super) struct Keys {
 impl Keys {
     pub fn set_mesh(&mut self, me: &Identity, stream: StreamId) {
         self.known.retain(|&node, key| me.mesh.receiver_key(stream, node) == Some(key.far));
-        let is_wanted = |node: &NodeId| me.mesh.format >= Format::Five && !self.known.contains_key(node);
+        let is_wanted = |node: &NodeId| !self.known.contains_key(node);
         self.unknown = me.mesh.receivers(stream).filter(is_wanted).collect();
     }
 

@@ -17,12 +17,12 @@ use addresses::Addresses;
 use claims::{Claim, Claims};
 use commits::Commits;
 use keys::Keys;
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, StreamId, Verified};
+use rankcast_topology::{LinkId, Mesh, NodeId, StreamId, Verified};
 use rankcast_wire::{
     Addressees, Batch, Counter, Epoch, Extent, Flight, History, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
     earliest,
-    receipt::{NEEDS_FORMAT_5, Wait},
+    receipt::Wait,
 };
 use waits::Waits;
 
@@ -320,7 +320,6 @@ impl Part for Tally {
     fn request(&mut self, request: Request, out: &mut Outbox) -> Option<Request> {
         let Request::Wait { ticket, wait } = request else { return Some(request) };
         let answer = match &mut self.term {
-            _ if self.me.mesh.format < Format::Five => Answer::Waited(Err(NEEDS_FORMAT_5.into())),
             None => Answer::Failed(NOT_WRITER.into()),
             Some(term) => term.admit(ticket, wait, out.now)?,
         };

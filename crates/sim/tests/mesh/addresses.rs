@@ -112,7 +112,7 @@ impl Grid {
 
 #[test]
 fn a_receiver_beyond_a_fork_takes_no_command_for_the_one_that_has_its_id_at_the_source() {
-    for (format, expected) in [(Format::Six, "Passed"), (Format::Five, "Ambiguous")] {
+    for (format, expected) in [(Format::Six, "Passed"), (Format::Seven, "Passed")] {
         let common = sample(format).link("r", "far");
         let west = common.clone().receiver("west", &["r"]).after(&common.mesh());
         let east = common.clone().receiver("other", &["far"]).after(&common.mesh());
@@ -150,7 +150,7 @@ fn a_group_is_looked_up_as_a_batch_gets_its_number_however_long_it_has_queued() 
 
 #[test]
 fn a_repeat_is_committed_only_with_the_same_names_and_validity_at_any_writer() {
-    for format in [Format::Five, Format::Six] {
+    for format in [Format::Six, Format::Seven] {
         let mut grid = Grid::new(with_east(sample(format), "x").mesh());
         let check = |grid: &mut Grid, source, request| {
             assert!(grid.is_committed(source, request, &["east", "y"], Some(900)));

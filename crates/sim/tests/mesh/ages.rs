@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_protocol::{Input, machine};
 use rankcast_sim::{Factory, Happening, World};
-use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_topology::{Failover, Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
     Counter, Identity, Lane, Time, Topic,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
@@ -61,7 +61,7 @@ impl Site {
 
     fn with(case: String, factory: Factory) -> Self {
         let mut sample = Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]);
-        sample.draft.format = Some(Format::Four);
+        (sample.draft.format, sample.draft.failover) = (Some(Format::Six), Some(Failover::Manual));
         let (mesh, mut world) = (sample.mesh(), World::new(1, factory));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
@@ -104,7 +104,7 @@ impl Site {
             match step {
                 Step::Restart(names) => names.iter().for_each(|name| self.world.kill(self.id(name))),
                 Step::Rotate(names) => names.iter().for_each(|name| self.rotate(name)),
-                Step::RaiseFormat => self.sample.draft.format = Some(Format::Five),
+                Step::RaiseFormat => self.sample.draft.format = Some(Format::Seven),
                 Step::Takeover => self.world.request(self.id("t"), STREAM, Request::Takeover { ticket: 0 }),
             }
             changed |= matches!(step, Step::Rotate(_) | Step::RaiseFormat);

@@ -137,7 +137,7 @@ fn after_a_handover(format: Format, revoked: &[&str]) -> Rig {
 
 #[test]
 fn a_proof_reaches_new_nodes_after_its_operator_has_gone() {
-    for (format, revoked) in [(Format::Four, &[][..]), (Format::Five, &[]), (Format::Four, &["operator"])] {
+    for (format, revoked) in [(Format::Six, &[][..]), (Format::Seven, &[]), (Format::Seven, &["operator"])] {
         let mut rig = after_a_handover(format, revoked);
         assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec!["liar".into()], 0), "{format:?}");
     }

@@ -269,18 +269,9 @@ fn has_row_after_its_removal(format: Format, restarted: &[&str]) -> bool {
 
 #[test]
 fn a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
-    assert!(!has_row_after_its_removal(Format::Five, &["s"]));
+    assert!(!has_row_after_its_removal(Format::Seven, &["s"]));
     assert!(!has_row_after_its_removal(Format::Six, &["s"]));
     assert!(!has_row_after_its_removal(Format::Six, &["s-k1", "s-k2", "s-k3", "s"]));
-}
-
-#[test]
-#[should_panic(expected = "known bug: a restarted keeper does not know a batch's version")]
-fn at_format_5_a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_batches() {
-    assert!(
-        !has_row_after_its_removal(Format::Five, &["s-k1", "s-k2", "s-k3", "s"]),
-        "known bug: a restarted keeper does not know a batch's version"
-    );
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn first_number(format: Format, revokes: bool) -> Option<Seq> {
 
 #[test]
 fn a_source_learns_what_its_former_key_committed_even_if_that_is_revoked() {
-    for format in [Format::Four, Format::Five] {
+    for format in [Format::Six, Format::Seven] {
         assert_eq!([first_number(format, true), first_number(format, false)], [None, None]);
     }
 }

@@ -166,7 +166,7 @@ impl Grid {
 #[test]
 fn batches_under_a_revoked_key_are_delivered_under_the_next_writers() {
     for (writer, restarted) in [("s", &[][..]), ("s", &["s", "s-k1", "s-k2", "s-k3"]), ("t", &[])] {
-        for format in [Format::Four, Format::Five] {
+        for format in [Format::Six, Format::Seven] {
             let mut grid = Grid::new(format);
             // The old key signs in two epochs.
             grid.publish("s");
@@ -185,7 +185,7 @@ fn batches_under_a_revoked_key_are_delivered_under_the_next_writers() {
 
 #[test]
 fn small_batches_that_share_generations_are_signed_anew_together() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     (1..=30).for_each(|request| grid.offer("s", request));
     grid.wait(1000);
     grid.rotate("s", true);
@@ -199,7 +199,7 @@ fn small_batches_that_share_generations_are_signed_anew_together() {
 #[test]
 fn batches_outlast_a_revocation_while_the_successor_writes_also_in_the_archive() {
     for wait in [0, 100_000] {
-        let mut grid = Grid::new(Format::Five);
+        let mut grid = Grid::new(Format::NEWEST);
         grid.sample.draft.streams[0].keep_s = None;
         grid.apply();
         grid.publish("s");
@@ -217,7 +217,7 @@ fn batches_outlast_a_revocation_while_the_successor_writes_also_in_the_archive()
 #[test]
 fn batches_under_a_key_that_is_only_replaced_keep_their_signature() {
     for (source, revokes) in [("s", false), ("t", true)] {
-        let mut grid = Grid::new(Format::Five);
+        let mut grid = Grid::new(Format::NEWEST);
         grid.publish("s");
         grid.rotate(source, revokes);
         grid.publish("s");
@@ -229,7 +229,7 @@ fn batches_under_a_key_that_is_only_replaced_keep_their_signature() {
 
 /// Has `s` and `t` write two batches each, as many `times`, and then `s` 296 at once.
 fn written_in_turn(times: u64) -> Grid {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     for (writer, successor) in [("s", "t"), ("t", "s")].repeat(times as usize) {
         grid.publish(writer);
         grid.world.request(grid.id(successor), STREAM, Request::Takeover { ticket: 2 });
@@ -279,7 +279,7 @@ fn what_a_relay_or_a_receiver_holds_under_the_revoked_key_is_fetched_again() {
 
 #[test]
 fn a_reader_that_is_slow_during_a_revocation_gets_what_its_receiver_had_held_for_it() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.restart(&["x"]);
     let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
     grid.world.request(grid.id("x"), STREAM, subscribe);
@@ -293,7 +293,7 @@ fn a_reader_that_is_slow_during_a_revocation_gets_what_its_receiver_had_held_for
 
 #[test]
 fn revoked_batches_wait_for_a_writer_however_long_there_is_none() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.publish("s");
     ["s", "t"].into_iter().for_each(|source| grid.world.kill(grid.id(source)));
     grid.rotate("s", true);
@@ -308,7 +308,7 @@ fn revoked_batches_wait_for_a_writer_however_long_there_is_none() {
 
 #[test]
 fn a_thiefs_batches_that_operators_expire_reach_no_later_reader() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.publish("s");
     grid.subscribe();
     grid.world.request(
@@ -325,7 +325,7 @@ fn a_thiefs_batches_that_operators_expire_reach_no_later_reader() {
 
 #[test]
 fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_store() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.restart(&["x"]);
     let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
     grid.world.request(grid.id("x"), STREAM, subscribe);
@@ -345,7 +345,7 @@ fn batches_that_operators_expire_reach_no_stalled_reader_from_its_receivers_stor
 
 #[test]
 fn batches_that_operators_expire_reach_no_stalled_reader_beyond_a_fork() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.restart(&["x"]);
     let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
     grid.world.request(grid.id("x"), STREAM, subscribe);
@@ -362,7 +362,7 @@ fn batches_that_operators_expire_reach_no_stalled_reader_beyond_a_fork() {
 
 #[test]
 fn an_order_to_expire_that_the_log_refuses_costs_no_batch_once_it_is_withdrawn() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     grid.publish("s");
     grid.sample.draft.streams[0].expire_before = Some(1000);
     grid.apply();
@@ -376,7 +376,7 @@ fn an_order_to_expire_that_the_log_refuses_costs_no_batch_once_it_is_withdrawn()
 #[test]
 fn a_keeper_that_lacks_a_key_across_a_fork_puts_off_no_expiry() {
     let [whole, forked] = [false, true].map(|forks| {
-        let mut grid = Grid::new(Format::Four);
+        let mut grid = Grid::new(Format::Six);
         let keeper = grid.id("s-k3");
         let set_cut = |grid: &mut Grid, blocked| {
             for far in grid.mesh.neighbours(keeper).to_vec() {
@@ -408,7 +408,7 @@ fn a_keeper_that_lacks_a_key_across_a_fork_puts_off_no_expiry() {
 
 #[test]
 fn many_runs_of_revoked_batches_fit_in_the_room_that_the_manual_asks_for() {
-    let mut grid = Grid::new(Format::Five);
+    let mut grid = Grid::new(Format::NEWEST);
     (grid.sample.draft.streams[0].rate, grid.sample.draft.streams[0].batch_bytes) = (10, 4000);
     grid.sample.draft.streams[0].keep_s = None;
     grid.payload = vec![0; 4000];
@@ -432,7 +432,7 @@ fn many_runs_of_revoked_batches_fit_in_the_room_that_the_manual_asks_for() {
 
 #[test]
 fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_meanwhile() {
-    for format in [Format::Four, Format::Five] {
+    for format in [Format::Six, Format::Seven] {
         let mut grid = Grid::new(format);
         let source = grid.id("s");
         let links = grid.mesh.neighbours(source).to_vec();
@@ -464,7 +464,7 @@ fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_m
 #[test]
 fn a_retry_that_is_acknowledged_for_what_a_dead_source_left_under_that_key_is_delivered() {
     let [sound, revoked] = [false, true].map(|revokes| {
-        let mut grid = Grid::new(Format::Four);
+        let mut grid = Grid::new(Format::Six);
         let source = grid.id("s");
         // Keepers store the flight, and the source never hears so.
         for far in grid.mesh.neighbours(source).to_vec() {

@@ -91,15 +91,14 @@ fn raising_the_format_under_load_names_a_colluder_with_half_the_rank_and_no_hone
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
     let halves = sample.draft.links.iter_mut().filter(|link| link.ends[0] == "first");
     halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
-    sample.draft.format = Some(Format::Four);
+    sample.draft.format = Some(Format::Six);
     let mut rig = rig_with(&sample, &["first", "second"], |honest, me, lane| {
         let colluders = vec!["first".into(), "second".into()];
         let script = Liar { colluders, ..Liar::errors(me.mesh.node_name(me.node), 2) };
         liar::wrap(honest, me, lane, 1, &[(script, Arc::new(Always))])
     });
-    rig.load(3000);
-    assert_eq!(named(&mut rig), ["first"]);
-    sample.draft.format = Some(Format::Five);
+    rig.load(100);
+    sample.draft.format = Some(Format::Seven);
     rig.change(&sample, "operator");
     rig.load(3000);
     assert_eq!(named(&mut rig), ["first", "second"]);

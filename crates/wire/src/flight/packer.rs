@@ -1,7 +1,7 @@
 //! Puts a flight's batches into generations.
 
 use bytes::Bytes;
-use rankcast_topology::{Format, Hash, MAX_BUNDLED_BYTES};
+use rankcast_topology::{Hash, MAX_BUNDLED_BYTES};
 
 use super::{
     Addressees, BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle,
@@ -74,20 +74,14 @@ enum Open {
     Many(Bundle),
 }
 
-/// Takes a flight's batches in order. From topology format 5, consecutive small ones share a generation.
-#[derive(Debug)]
+/// Takes a flight's batches in order. Consecutive small ones share a generation.
+#[derive(Debug, Default)]
 pub struct Packer {
-    format: Format,
     closed: Packed,
     open: Option<Open>,
 }
 
 impl Packer {
-    /// An empty flight.
-    pub fn new(format: Format) -> Self {
-        Self { format, closed: Packed::default(), open: None }
-    }
-
     /// The generations so far.
     pub fn generations(&self) -> usize {
         self.closed.generations().len() + usize::from(self.open.is_some())
@@ -103,12 +97,12 @@ impl Packer {
         self.generations() < MAX_FLIGHT_GENERATIONS || self.joins(batch)
     }
 
-    fn shares(&self, batch: &Hashed) -> bool {
-        self.format >= Format::Five && batch.payload.len() <= MAX_BUNDLED_BYTES
+    fn shares(batch: &Hashed) -> bool {
+        batch.payload.len() <= MAX_BUNDLED_BYTES
     }
 
     fn joins(&self, batch: &Hashed) -> bool {
-        self.shares(batch)
+        Self::shares(batch)
             && match &self.open {
                 None => false,
                 Some(Open::One(_)) => true,
@@ -132,7 +126,7 @@ impl Packer {
                 [first.clone(), batch].into_iter().for_each(|batch| bundle.push(batch));
                 self.open = Some(Open::Many(bundle));
             }
-            None => match self.shares(&batch) {
+            None => match Self::shares(&batch) {
                 true => self.open = Some(Open::One(batch)),
                 false => self.closed.0.extend([batch.alone()]),
             },

@@ -1,4 +1,4 @@
-use rankcast_topology::{Format, MAX_BUNDLED_BYTES, NodeId, Sample, StreamId};
+use rankcast_topology::{MAX_BUNDLED_BYTES, NodeId, Sample, StreamId};
 
 use super::*;
 use crate::{Lineage, MAX_BATCH_BYTES, Time, api::Publish};
@@ -36,8 +36,8 @@ fn header() -> FlightHeader {
 }
 
 /// As many of these as fit in a flight, and that flight as a receiver gets it.
-fn pack(lens: impl IntoIterator<Item = usize>, format: Format) -> (Vec<Hashed>, Flight) {
-    let (mut packer, mut sent) = (Packer::new(format), Vec::new());
+fn pack(lens: impl IntoIterator<Item = usize>) -> (Vec<Hashed>, Flight) {
+    let (mut packer, mut sent) = (Packer::default(), Vec::new());
     let to = |nth| Addressees::only([NodeId(nth as u32)]).filter(|_| nth % 5 == 1).unwrap_or_default();
     for batch in
         lens.into_iter().enumerate().map(|(nth, len)| Hashed::new(publish(nth, len)).addressed(to(nth)))
@@ -65,7 +65,7 @@ fn any_mix_of_sizes_comes_out_as_it_went_in_and_each_batch_is_vouched_for_alone(
         &[edge],
         &[5, MAX_BATCH_BYTES, 700, edge],
     ] {
-        let (sent, flight) = pack(mix.iter().copied().cycle().take(2500), Format::Five);
+        let (sent, flight) = pack(mix.iter().copied().cycle().take(2500));
         assert_eq!(flight.header().seqs(), 70..70 + sent.len() as u64);
         assert_eq!(flight.batches().count(), sent.len());
         for ((seq, sent), batch) in (70..).zip(&sent).zip(flight.batches()) {
@@ -79,7 +79,7 @@ fn any_mix_of_sizes_comes_out_as_it_went_in_and_each_batch_is_vouched_for_alone(
 
 #[test]
 fn an_attestation_vouches_for_no_other_bytes_number_or_addressees() {
-    let (_, flight) = pack([100; 5], Format::Five);
+    let (_, flight) = pack([100; 5]);
     for batch in flight.batches() {
         let vouches = |payload: &[u8], change: &dyn Fn(&mut attestation::Inclusion)| {
             let mut attestation = Attestation::read(&batch.attestation()).unwrap();
@@ -95,12 +95,9 @@ fn an_attestation_vouches_for_no_other_bytes_number_or_addressees() {
 }
 
 #[test]
-fn small_batches_share_generations_only_from_format_five() {
-    let shape = |format| {
-        let (sent, flight) = pack([100; 1000], format);
-        (sent.len(), flight.payloads().len())
-    };
-    assert_eq!([Format::Four, Format::Five].map(shape), [(16, 16), (1000, 3)]);
+fn small_batches_share_generations() {
+    let (sent, flight) = pack([100; 1000]);
+    assert_eq!((sent.len(), flight.payloads().len()), (1000, 3));
 }
 
 #[test]
@@ -108,7 +105,7 @@ fn release_0_4_0_reads_a_header_to_its_end_only_if_it_has_no_bundle_and_no_addre
     type Entry = (String, u64, u32, Hash, Option<u32>);
     type Released = ([u8; 16], u8, u32, u64, Hash, Code, u64, u64, u64, Vec<Entry>, Option<Lineage>);
     let is_read = |lens: &[usize]| {
-        let bytes = crate::encode(&**pack(lens.to_vec(), Format::Five).1.header());
+        let bytes = crate::encode(&**pack(lens.to_vec()).1.header());
         postcard::take_from_bytes::<Released>(&bytes).unwrap().1.is_empty()
     };
     // Each second batch has addressees.
@@ -117,7 +114,7 @@ fn release_0_4_0_reads_a_header_to_its_end_only_if_it_has_no_bundle_and_no_addre
 
 #[test]
 fn a_signed_bundle_that_is_malformed_is_refused_or_gives_all_its_batches() {
-    let (_, flight) = pack([3; 4], Format::Five);
+    let (_, flight) = pack([3; 4]);
     for (at, flip) in (0..flight.payloads()[0].len()).flat_map(|at| [(at, 1), (at, 0x80)]) {
         let (mut bytes, mut header) = (flight.payloads()[0].to_vec(), FlightHeader::clone(flight.header()));
         bytes[at] ^= flip;

@@ -383,9 +383,9 @@ fn no_promise_breaks_with_due_batches_1() {
     run_seeds("15..30", run_with_due_batches);
 }
 
-/// A run with slow and full disks and orders that name spares, at format 5 or 6.
+/// A run with slow and full disks and orders that name spares, at format 6 or 7.
 fn run_with_bad_disks(seed: u64) {
-    let format = if seed.is_multiple_of(3) { Format::Five } else { Format::Six };
+    let format = if seed.is_multiple_of(3) { Format::Six } else { Format::Seven };
     let mut nemesis = Nemesis::of(World::at_format(seed, keeper_count(seed), format), Failover::Auto);
     nemesis.faults.extend(OF_DISKS_AND_SPARES);
     nemesis.steps(25);
@@ -395,18 +395,6 @@ fn run_with_bad_disks(seed: u64) {
 #[test]
 fn no_promise_breaks_with_bad_disks_and_orders_for_spares() {
     run_seeds("0..20", run_with_bad_disks);
-}
-
-/// Format 4 has neither spares nor failover, and its orders name nobody.
-#[test]
-fn no_promise_breaks_at_format_four() {
-    run_seeds("0..15", |seed| {
-        let mut nemesis =
-            Nemesis::of(World::at_format(seed, keeper_count(seed), Format::Four), Failover::Manual);
-        nemesis.faults.retain(|fault| *fault == Fault::OldDisk || !DESTRUCTIVE.contains(fault));
-        nemesis.steps(25);
-        nemesis.converge();
-    });
 }
 
 /// Several tests, so that they run side by side.
