@@ -24,4 +24,4 @@ It read the code, and built none of these alternatives.
 | An answer comes after 60 s. | Ending the connection would not void an answer that the RTU queues as an event. Numbering commands by their originator changes them, and some RTUs ignore it. | It holds. |
 | [After both gateways restart, nobody knows of the first command.](gateway-answer-outlives-its-gateway.md) | The log has its prepare and its commit, and no finish. A starting RTU's gateway could read the last minute, and doubt the answers to equal commands. | **It fails.** That reading must not hold up fresh commands on a heavy stream, and a log may keep only 45 s. Holding back the consumer's acknowledgements is simpler, but stalls every command where another consumer replies too. |
 
-A third reader (a model) worked that design out further, and did not build it. A commit names only its ticket, so the log does not show which command it was for. Doubting every command of the last minute would withhold answers after each restart. Tickets would have to carry a hash of their command, and a refused command, which has no finish, would still be doubted. It is left to try.
+A third reader (a model) worked that design out further, and did not build it. A commit names only its ticket, so the log does not show which command it was for. Doubting every command of the last minute would withhold answers after each restart. Tickets would have to carry a hash of their command, and a refused command, which has no finish, would still be doubted. [Notes in a file](../gateway-refuses-or-doubts.md) closed it instead.

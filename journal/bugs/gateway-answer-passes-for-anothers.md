@@ -12,6 +12,6 @@ I did not choose to hold an equal command back until the first is answered: a mu
 **What failed.** I took it that a termination repeats the select bit. `c104` terminates a command in the words of its selection, which the byte-for-byte test showed.
 
 **Cost.** For 60 s after an RTU drops a command, an equal one operates but is in doubt. An RTU that changes a value or originator in its answers gets no confirmation through.
-An answer that comes after 60 s, or after [both gateways restarted](gateway-answer-outlives-its-gateway.md), can still pass for an equal command's. Nothing in IEC 104 tells the two apart.
+An answer that comes after 60 s can still pass for an equal command's. Nothing in IEC 104 tells the two apart.
 
-**Test.** `test_an_unanswered_command_costs_no_other_its_answer_and_lends_it_none` in `hosts/test_connectors.py`, and the tests of `gateway/src/tickets.rs`.
+**Test.** `test_an_unanswered_command_costs_no_other_its_answer_and_lends_it_none` in `hosts/test_connectors.py`, and the tests of `gateway/src/tickets`.

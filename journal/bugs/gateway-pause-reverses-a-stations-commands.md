@@ -1,6 +1,6 @@
 # A pause reverses two masters' commands for different objects
 
-**Open.** Found by a tester (a model) of the clients, on real processes. 0.5.0 has it too.
+Found by a tester (a model) of the clients, on real processes. 0.5.0 has it too.
 
 **How it showed.** While their gateway stands still for 1 s, one master opens a breaker, and another then opens the disconnector. The RTU got the second first, 10 times of 10.
 
@@ -8,6 +8,8 @@
 
 **What failed.** We made that rule cover the station. The tester's script passed, and 16 masters' bursts of 3,200 commands were all confirmed. But the disconnector still opened first, and the breaker's command was now refused, which is worse. We took it back.
 
-**Left to try.** Refuse both, or order them by the kernel's times of arrival.
+**Fix.** A command is held until no socket can still have an earlier one, and then both are refused: `gateway/src/arrivals.rs`. [The options](../gateway-refuses-or-doubts.md).
 
-**Test.** `test_two_masters_commands_for_one_station_keep_their_order_through_a_pause`, an expected failure.
+**Cost.** After a pause of over 60 ms, two masters' commands for one station are all refused, where one for each object used to go.
+
+**Test.** `test_two_masters_commands_for_one_station_are_both_refused_after_a_pause`, and the random runs in `arrivals.rs`.

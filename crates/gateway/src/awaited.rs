@@ -16,6 +16,8 @@ pub struct Awaited {
     by_subject: HashMap<Vec<u8>, Equals>,
     /// The common addresses that have answered with an originator. Others answer with 0.
     with_originators: HashMap<u16, Shown>,
+    /// How many commands have been given.
+    given: u64,
 }
 
 /// When a station has shown that it uses originators.
@@ -36,11 +38,12 @@ pub struct Settled {
     pub is_certain: bool,
 }
 
-/// Commands with one [`Asdu::subject`], and the answers that may be for several of them. Both are oldest first.
+/// Commands with one [`Asdu::subject`], and the answers that may be for several of them. Both are oldest first, and each says how
+/// many commands had been given by its time: an answer is for no command that was given after it.
 #[derive(Default)]
 struct Equals {
-    commands: Vec<(Ticket, Asdu)>,
-    answers: Vec<Asdu>,
+    commands: Vec<(Ticket, Asdu, u64)>,
+    answers: Vec<(Asdu, u64)>,
 }
 
 /// What an answer says of its command, besides the subject.
@@ -68,7 +71,12 @@ impl Clue {
 impl Awaited {
     /// The RTU is being given this command.
     pub fn expect(&mut self, ticket: Ticket, command: &Asdu) {
-        self.by_subject.entry(command.subject()).or_default().commands.push((ticket, command.clone()));
+        self.given += 1;
+        self.by_subject.entry(command.subject()).or_default().commands.push((
+            ticket,
+            command.clone(),
+            self.given,
+        ));
     }
 
     /// Takes an answer. One that fits no command, as a local panel's does, is dropped.
@@ -76,16 +84,16 @@ impl Awaited {
         if answer.originator() != 0 {
             self.with_originators.insert(answer.common_address(), Shown::OnThisConnection);
         } else if let Some(equals) = self.by_subject.get(&answer.subject())
-            && equals.commands.iter().all(|(_, command)| command.originator() != 0)
+            && equals.commands.iter().all(|(_, command, _)| command.originator() != 0)
             && let Some(shown @ Shown::Earlier) = self.with_originators.get_mut(&answer.common_address())
         {
             *shown = Shown::Doubtful;
         }
         let knows_originators = self.with_originators.contains_key(&answer.common_address());
-        let clue = Clue::of(&answer, knows_originators);
+        let (clue, given) = (Clue::of(&answer, knows_originators), self.given);
         self.settle_after(answer.subject(), knows_originators, |equals| {
-            if equals.commands.iter().any(|(_, command)| clue.fits(command)) {
-                equals.answers.push(answer);
+            if equals.commands.iter().any(|(_, command, _)| clue.fits(command)) {
+                equals.answers.push((answer, given));
             }
         })
     }
@@ -94,7 +102,7 @@ impl Awaited {
     pub fn withdraw(&mut self, ticket: Ticket, command: &Asdu) -> Vec<Settled> {
         let knows_originators = self.with_originators.contains_key(&command.common_address());
         self.settle_after(command.subject(), knows_originators, |equals| {
-            equals.commands.retain(|(other, _)| *other != ticket)
+            equals.commands.retain(|(other, ..)| *other != ticket)
         })
     }
 
@@ -127,20 +135,27 @@ impl Awaited {
 }
 
 impl Equals {
-    /// Takes out the answers with one clue, if they are as many as the commands that they fit.
+    /// Takes out the first answers with one clue, if they are as many as the commands that they may be for.
     fn settle(&mut self, knows_originators: bool) -> Option<Vec<Settled>> {
         let clue_of = |answer: &Asdu| Clue::of(answer, knows_originators);
-        let clue = BTreeSet::from_iter(self.answers.iter().map(clue_of)).into_iter().find(|&clue| {
-            let commands = self.commands.iter().filter(|(_, command)| clue.fits(command));
-            commands.count() <= self.answers.iter().filter(|answer| clue_of(answer) == clue).count()
+        let clues = BTreeSet::from_iter(self.answers.iter().map(|(answer, _)| clue_of(answer)));
+        let (clue, count, given) = clues.into_iter().find_map(|clue| {
+            let places = self.commands.iter().filter(|(_, command, _)| clue.fits(command)).map(|it| it.2);
+            let (mut answers, places) =
+                (self.answers.iter().filter(|(it, _)| clue_of(it) == clue).zip(1..), Vec::from_iter(places));
+            let (&(_, given), count) =
+                answers.find(|&(&(_, given), count)| places.get(count).is_none_or(|&next| given < next))?;
+            Some((clue, count, given))
         })?;
-        let answers = Vec::from_iter(self.answers.extract_if(.., |answer| clue_of(answer) == clue));
+        let answers = self.answers.extract_if(.., |(answer, _)| clue_of(answer) == clue).take(count);
+        let answers = Vec::from_iter(answers.map(|(answer, _)| answer));
         let is_certain = answers.iter().all(|answer| answer.is_negative() == answers[0].is_negative());
-        let commands = self.commands.extract_if(.., |(_, command)| clue.fits(command));
+        let commands =
+            self.commands.extract_if(.., |(_, command, place)| clue.fits(command) && *place <= given);
         Some(
             commands
                 .zip(answers)
-                .map(|((ticket, _), answer)| Settled { ticket, answer, is_certain })
+                .map(|((ticket, ..), answer)| Settled { ticket, answer, is_certain })
                 .collect(),
         )
     }

@@ -19,7 +19,6 @@ use crate::{
     asdu::{Asdu, cause},
     master::MOST_OPEN,
     message::{Answer, CONSUMER, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
-    orphans::Orphans,
     pace::Pace,
     precedence::TOGETHER,
 };
@@ -51,7 +50,6 @@ pub struct Carrier {
     valid_for: Duration,
     room: Arc<Semaphore>,
     pace: std::sync::Mutex<Pace>,
-    orphans: std::sync::Mutex<Orphans>,
     /// Each with its time to start, and its place in the `room`.
     admitted: mpsc::UnboundedSender<(Command, Duration, OwnedSemaphorePermit)>,
 }
@@ -88,7 +86,6 @@ impl Carrier {
             valid_for,
             room,
             pace,
-            orphans: Default::default(),
             admitted,
         });
         tokio::spawn(carrier.clone().prepare_in_order(commands));
@@ -178,15 +175,12 @@ impl Carrier {
             Answer::Rtu(_) => return command.refuse("the reply is no ticket"),
         };
         let stale_at = *came + self.valid_for;
-        let orphans = || self.orphans.lock().expect("no holder panics");
-        orphans().commit(ticket, asdu, stale_at, clock::now());
         let sent = self.send(command, ticket.commit(is_in_log_order), stale_at).await;
         drop(own);
         let seq = self.number(command, sent, stale_at + TO_CONFIRM).await;
         let confirmation = match command.reply(seq, &self.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
             Answer::Refused(why) => {
-                orphans().withdraw(ticket);
                 if clock::now() >= stale_at {
                     self.paced(|pace, _| pace.note_crowding(clock::now()));
                 }
@@ -195,10 +189,6 @@ impl Carrier {
             Answer::InDoubt(why) => return command.doubt(&why),
             _ => return command.doubt("the reply is no confirmation of it"),
         };
-        if orphans().may_own(ticket, &confirmation) {
-            return command
-                .doubt("the RTU's answer may be for an equal command from before its gateway restarted");
-        }
         let is_refused = confirmation.is_negative();
         _ = master.send(confirmation);
         info!("{asdu}: {} by the RTU", if is_refused { "refused" } else { "confirmed" });

@@ -32,10 +32,14 @@ impl Connection {
         Ok(Self { session: session(Instant::now()), drained: clock::now(), socket })
     }
 
+    /// Brings `drained` up to date.
+    pub fn look(&mut self) {
+        self.drained = drained_now(&self.socket).unwrap_or(self.drained);
+    }
+
     /// Writes, reads or waits once, and returns what has come. This is cancel safe.
     pub async fn step(&mut self) -> Result<Vec<Asdu>> {
         let due = self.session.tick(Instant::now())?.min(Instant::now() + LOOK_EVERY);
-        self.drained = drained_now(&self.socket).unwrap_or(self.drained);
         let ((mut reader, mut writer), mut bytes) = (self.socket.split(), [0; 1024]);
         let has_output = !self.session.output.is_empty();
         tokio::select! {

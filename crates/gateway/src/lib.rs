@@ -4,13 +4,14 @@
 //! a command that gets none has certainly not been carried out. The second spends the ticket, which lives only in one
 //! process's memory, so no restart or repeat carries it out twice. The third fetches the termination.
 
+mod arrivals;
 pub mod asdu;
 mod awaited;
 mod carrier;
 mod connection;
 pub mod master;
 mod message;
-mod orphans;
+mod notes;
 mod pace;
 mod precedence;
 pub mod rtu;

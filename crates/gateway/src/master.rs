@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -18,10 +19,10 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
+    arrivals::{Arrivals, Line, Verdict},
     asdu::{Asdu, EVERY_STATION, INTERROGATION, cause},
     carrier::{self, Carrier, Command},
     connection::{Connection, LOOK_EVERY, drained_now},
-    precedence::{OVERTAKEN, Precedence},
     session::Session,
 };
 
@@ -31,6 +32,10 @@ pub(crate) const MOST_OPEN: usize = 16_384;
 const MOST_MASTERS: usize = 64;
 /// What made a connection fail, such as a lack of descriptors, may last.
 const ACCEPT_AGAIN: Duration = Duration::from_millis(250);
+/// The line at which masters wait to be accepted. Their connections have the numbers above it.
+const LISTENER: Line = 0;
+const CONTESTED: &str =
+    "it lay unread beside another master's command for its station, so their order is unknown";
 const COLUMNS: Columns = Columns { required: &["common_address", "receiver"], optional: &[] };
 
 /// Each common address's receiver, and its row as an error that lacks its cause.
@@ -39,7 +44,7 @@ type Stations = BTreeMap<u16, (String, FileError)>;
 struct Gateway {
     stations: Stations,
     carrier: Arc<Carrier>,
-    precedence: Mutex<Precedence<String>>,
+    arrivals: Mutex<Arrivals<Command>>,
 }
 
 /// Takes masters' commands at `address`, and sends each to the receiver that `stations` gives, unless that takes longer than
@@ -69,20 +74,30 @@ pub async fn run(
     let receivers = stations.values().map(|(receiver, _)| receiver.clone());
     let carrier = Carrier::start(sources, described, publisher, valid_for);
     tokio::spawn(carrier.clone().watch_receivers(receivers.collect()));
-    let gateway = Arc::new(Gateway { stations, carrier, precedence: Mutex::default() });
-    let mut drained = clock::now();
+    let gateway = Arc::new(Gateway { stations, carrier, arrivals: Mutex::new(Arrivals::new()) });
+    tokio::spawn(gateway.clone().count_looks());
+    let (mut drained, mut line) = (clock::now(), LISTENER);
     loop {
+        // Those that are beyond the limit hold up no commands while they wait.
+        if masters.available_permits() == 0 {
+            gateway.order(|arrivals| arrivals.close(LISTENER));
+        }
         let (place, gateway) = (masters.clone().acquire_owned().await?, gateway.clone());
         drained = drained_now(&listener).unwrap_or(drained);
+        gateway.order(|arrivals| arrivals.drain(LISTENER, drained));
         let Ok(accepted) = timeout(LOOK_EVERY, listener.accept()).await else { continue };
         let Ok((socket, from)) = accepted.inspect_err(|why| warn!("cannot accept a master: {why}")) else {
             sleep(ACCEPT_AGAIN).await;
             continue;
         };
         info!("a master has connected from {from}");
+        line += 1;
+        gateway.order(|arrivals| arrivals.drain(line, drained));
         tokio::spawn(async move {
-            let _place = place;
-            gateway.serve(socket, drained).await.inspect_err(|why| warn!("lost the master at {from}: {why}"))
+            let Err(why) = gateway.serve(socket, line, drained).await;
+            warn!("lost the master at {from}: {why}");
+            gateway.order(|arrivals| arrivals.close(line));
+            drop(place);
         });
     }
 }
@@ -102,12 +117,13 @@ fn read_stations(text: &Text) -> Result<Stations, FileError> {
 }
 
 impl Gateway {
-    async fn serve(self: Arc<Self>, socket: TcpStream, drained: Duration) -> Result<()> {
-        let from = socket.peer_addr()?.to_string();
+    async fn serve(&self, socket: TcpStream, line: Line, drained: Duration) -> Result<Infallible> {
         let mut connection = Connection::new(socket, Session::controlled)?;
         connection.drained = drained;
         let (master, mut answers) = mpsc::unbounded_channel();
         loop {
+            connection.look();
+            self.order(|arrivals| arrivals.drain(line, connection.drained));
             let asdus = tokio::select! {
                 asdus = connection.step() => asdus?,
                 Some(answer) = answers.recv() => {
@@ -118,11 +134,9 @@ impl Gateway {
             for asdu in asdus {
                 match self.route(&asdu) {
                     Ok(receiver) => {
-                        let (came, master) = (connection.drained, master.clone());
-                        self.admit(
-                            Command { asdu, receiver, came, read: clock::now(), master },
-                            from.clone(),
-                        );
+                        let (came, read, station) = (connection.drained, clock::now(), asdu.common_address());
+                        let command = Command { asdu, receiver, came, read, master: master.clone() };
+                        self.order(|arrivals| arrivals.read(line, station, command, read));
                     }
                     Err(own) => own.into_iter().for_each(|it| connection.session.send(it, Instant::now())),
                 }
@@ -130,13 +144,23 @@ impl Gateway {
         }
     }
 
-    fn admit(&self, command: Command, from: String) {
-        let (mut precedence, read) = (self.precedence.lock().expect("no holder panics"), Instant::now());
-        if precedence.overtaker(&command.asdu, &from, read - (command.read - command.came)).is_some() {
-            return command.refuse(OVERTAKEN);
+    async fn count_looks(self: Arc<Self>) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.order(Arrivals::look);
         }
-        precedence.note(&command.asdu, from, read);
-        self.carrier.admit(command);
+    }
+
+    /// Tells the arrivals something, and acts on each command whose place is then settled.
+    fn order(&self, tell: impl FnOnce(&mut Arrivals<Command>)) {
+        let mut arrivals = self.arrivals.lock().expect("no holder panics");
+        tell(&mut arrivals);
+        while let Some(verdict) = arrivals.release() {
+            match verdict {
+                Verdict::InOrder(command) => self.carrier.admit(command),
+                Verdict::Contested(command) => command.refuse(CONTESTED),
+            }
+        }
     }
 
     /// The receiver that an ASDU is for, or else this gateway's own answers to it.

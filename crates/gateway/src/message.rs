@@ -15,32 +15,26 @@ pub const TO_TERMINATE: Duration = Duration::from_secs(30);
 /// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
 pub const NEVER: Duration = Duration::from_secs(60);
 
-/// How a ticket starts if its gateway knows [`Request::CommitInLogOrder`]. Those of release 0.5.0 are all random.
-const KNOWS_LOG_ORDER: [u8; 4] = *b"log1";
+/// How every ticket starts. A master's gateway of release 0.6.0 reads the first half to mean that this one knows
+/// [`Request::CommitInLogOrder`], and doubts answers if the second half changes.
+const TICKET_START: [u8; 8] = *b"log1\0\0\0\0";
 
 /// Random, and good for one command at the process that gave it out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(#[serde(with = "hex")] pub [u8; 16]);
 
 impl Ticket {
-    /// Draws one for the process that has drawn this `run`.
-    pub fn draw(run: u32) -> Result<Self, getrandom::Error> {
-        let mut bytes = (u128::from(run) << 64 | u128::from(getrandom::u64()?)).to_be_bytes();
-        bytes[..KNOWS_LOG_ORDER.len()].copy_from_slice(&KNOWS_LOG_ORDER);
+    pub fn draw() -> Result<Self, getrandom::Error> {
+        let mut bytes = [0; 16];
+        let (start, rest) = bytes.split_at_mut(TICKET_START.len());
+        start.copy_from_slice(&TICKET_START);
+        getrandom::fill(rest)?;
         Ok(Self(bytes))
     }
 
-    /// The request that spends it, in words that its gateway knows.
+    /// The request that spends it.
     pub fn commit(self, is_in_log_order: bool) -> Request {
-        match is_in_log_order && self.0.starts_with(&KNOWS_LOG_ORDER) {
-            true => Request::CommitInLogOrder(self),
-            false => Request::Commit(self),
-        }
-    }
-
-    /// The half that one process's tickets share.
-    pub fn run(&self) -> &[u8] {
-        &self.0[..8]
+        if is_in_log_order { Request::CommitInLogOrder(self) } else { Request::Commit(self) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Which of two senders had its command for an object later. Each keeps only its own commands in order.
+//! Which of two masters' gateways had its command for an object later. Each keeps only its own commands in order.
 //!
 //! A command came at some time between the last look at its socket and its reading. It may follow another sender's only if it
 //! certainly came later. Clocks show that only if the way to the RTU is quick. One log's order shows it on any way, for a command

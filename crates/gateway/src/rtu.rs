@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rankcast_client::{Batch, Endpoint, Error, Event, Kind, Start, Subscriber};
+use rankcast_client::{Batch, Client, Endpoint, Error, Event, Kind, Start, Subscriber, clock};
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -14,7 +14,8 @@ use tracing::{info, warn};
 use crate::{
     carrier::is_same_name,
     connection::Connection,
-    message::{Answer, CONSUMER, Request, Ticket},
+    message::{Answer, CONSUMER, NEVER, Request, Ticket},
+    notes::{self, Inherited, Notes},
     precedence::{Dates, OVERTAKEN, Precedence},
     session::Session,
     tickets::Tickets,
@@ -31,7 +32,7 @@ const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
 
 struct Gateway {
     receiver: Endpoint,
-    run: u32,
+    notes: Notes,
     streams: watch::Receiver<Vec<String>>,
     /// A sender is known by its stream and its publisher.
     precedence: Precedence<(String, String)>,
@@ -45,23 +46,12 @@ struct Gateway {
 /// Gives the commands that come to `receiver`, on each of its `streams`, to the RTU at `address`.
 /// It ends only if the receiver refuses it.
 pub async fn run(receiver: Endpoint, streams: watch::Receiver<Vec<String>>, address: &str) -> Result<()> {
-    let subscribed = streams.borrow().clone();
-    let mut subscriber = subscribe(&receiver, &subscribed);
-    subscriber.begin().await;
-    let mut gateway = Gateway {
-        receiver,
-        run: getrandom::u32()?,
-        streams,
-        precedence: Precedence::default(),
-        subscriber,
-        subscribed,
-        tickets: Tickets::new(),
-    };
+    let mut gateway = Gateway::succeed(receiver, streams).await?;
     let mut pause = Duration::ZERO;
     loop {
         let mut calling = std::pin::pin!(call(address, std::mem::replace(&mut pause, RETRY)));
         let rtu = loop {
-            gateway.send_answers();
+            gateway.settle()?;
             tokio::select! {
                 rtu = &mut calling => break rtu,
                 event = gateway.subscriber.next() => gateway.take(event, None).await?,
@@ -83,6 +73,10 @@ pub async fn is_replaced(streams: &mut watch::Receiver<Vec<String>>) -> bool {
 
 fn subscribe(receiver: &Endpoint, streams: &[String]) -> Subscriber {
     Subscriber::new([receiver.clone()], streams.iter().cloned().map(Start::Now)).timely(true).named(CONSUMER)
+}
+
+fn instance(subscriber: &Subscriber) -> u64 {
+    subscriber.consumer().expect("it is named").instance()
 }
 
 async fn until(due: Option<Instant>) {
@@ -115,10 +109,46 @@ async fn call(address: &str, pause: Duration) -> Connection {
 }
 
 impl Gateway {
+    /// Takes the consumer's name and the notes from the gateway before it.
+    async fn succeed(receiver: Endpoint, streams: watch::Receiver<Vec<String>>) -> Result<Self> {
+        let mut client = Client::connect(&receiver).await?;
+        let (node, last) = (client.describe().await?, client.consumer(CONSUMER).await?);
+        let last_holder = last.map(|it| it.holder.unwrap_or_default().instance);
+        let subscribed = streams.borrow().clone();
+        let mut subscriber = subscribe(&receiver, &subscribed);
+        subscriber.begin().await;
+        // One that the receiver refuses must leave the notes to the gateway that runs. A first event is never a batch.
+        subscriber.next().await?;
+        let (path, then) = (notes::path(&node.deployment, &node.node), clock::now());
+        let (notes, Inherited { unanswered, blind_until }) =
+            Notes::take_over(&path, instance(&subscriber), last_holder, then)?;
+        let instant = |time: Duration| Instant::now() + (time - then);
+        if let Some(until) = blind_until {
+            warn!(
+                "nothing shows which commands an earlier gateway left unanswered, as after a boot or a move. \
+                 So for {} s commands are carried out, but get no confirmation",
+                (until - then).as_secs()
+            );
+        }
+        let mut tickets = Tickets::new(blind_until.map(instant));
+        for (ticket, command, until) in unanswered {
+            tickets.inherit(ticket, command, instant(until));
+        }
+        Ok(Self {
+            receiver,
+            notes,
+            streams,
+            precedence: Precedence::default(),
+            subscriber,
+            subscribed,
+            tickets,
+        })
+    }
+
     /// Returns why the connection ended.
     async fn serve(&mut self, mut rtu: Connection) -> Result<anyhow::Error> {
         loop {
-            self.send_answers();
+            self.settle()?;
             // A batch is dated as it is taken, so it is taken only when its command can leave at once.
             let has_room = rtu.session.has_room() && rtu.session.output.is_empty();
             tokio::select! {
@@ -156,7 +186,7 @@ impl Gateway {
         self.subscribed = self.streams.borrow().clone();
         info!("reading {} from now on", self.subscribed.join(", "));
         self.subscriber = subscribe(&self.receiver, &self.subscribed);
-        Ok(())
+        self.notes.set_holder(instance(&self.subscriber))
     }
 
     async fn take(&mut self, event: Result<Event, Error>, rtu: Option<&mut Session>) -> Result<()> {
@@ -186,7 +216,7 @@ impl Gateway {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
             (Request::Prepare(command), None) => {
-                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, dates);
+                self.tickets.prepare(asker, Ticket::draw()?, command, dates);
             }
             (Request::Commit(ticket) | Request::CommitInLogOrder(ticket), _) => {
                 let sender = (asker.0.clone(), batch.publisher.clone());
@@ -200,6 +230,10 @@ impl Gateway {
                 let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {
                     self.precedence.note(&command, sender, read);
+                    // A selection's answer that is taken amiss moves nothing.
+                    if command.selects() == Some(false) {
+                        self.notes.note(ticket, &command, clock::now() + NEVER)?;
+                    }
                     rtu.send(command, now);
                 }
             }
@@ -208,12 +242,14 @@ impl Gateway {
         Ok(obstacle.is_none())
     }
 
-    fn send_answers(&mut self) {
+    /// Sends the replies that are due, and strikes out the commands that are done with.
+    fn settle(&mut self) -> Result<()> {
         for ((stream, seq), answer) in self.tickets.answers.drain(..) {
             let sent = self.subscriber.reply(&stream, seq, serde_json::json!(answer).to_string().into());
             tokio::spawn(
                 async move { sent.await.inspect_err(|why| warn!("cannot answer batch {seq}: {why}")) },
             );
         }
+        self.tickets.closed.drain(..).try_for_each(|ticket| self.notes.strike(ticket))
     }
 }

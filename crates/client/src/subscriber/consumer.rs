@@ -98,6 +98,11 @@ impl Consumer {
         Ok(())
     }
 
+    /// The random number by which receivers know this run, as [`proto::Holder::instance`].
+    pub fn instance(&self) -> u64 {
+        self.run.holder().instance
+    }
+
     /// See [`Batch::set_taken`](crate::Batch::set_taken).
     pub fn set_taken(&self, stream: &str, seq: u64, is_taken: bool) {
         self.ledger().mark(stream).set_taken(seq, is_taken);

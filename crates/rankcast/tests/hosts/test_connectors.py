@@ -15,7 +15,7 @@ import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import c104
@@ -257,7 +257,9 @@ def test_commands_that_came_while_their_gateways_were_paused_are_not_reversed(gr
         second.send(value + 1)
         signal_the_later_first(sides, signal.SIGCONT)
         confirmed = [value + at for at, master in enumerate([first, second]) if master.answer() == CONFIRMED]
-        assert confirmed and [it for it in plant.operated if it >= value] == confirmed
+        assert [it for it in plant.operated if it >= value] == confirmed
+        # One gateway cannot tell which came first. Between two, the one that reaches the RTU first goes.
+        assert bool(confirmed) == (gateways == 2)
         time.sleep(0.5)
 
 
@@ -563,9 +565,9 @@ def test_a_crowded_stream_carries_commands_soon_after_a_burst(grid):
         assert max(plant.operated) > 40
 
 
-def test_two_masters_commands_for_one_station_keep_their_order_through_a_pause(grid):
+def test_two_masters_commands_for_one_station_are_both_refused_after_a_pause(grid):
     plant, (gateway, first) = Plant(grid), patient_gateway(grid, 2406)
-    masters, rtu, orders = [first, BareMaster(2406)], BareRtu(plant), []
+    masters, rtu = [first, BareMaster(2406)], BareRtu(plant)
     for value in range(1, 21, 2):
         masters.reverse()
         first, second = masters
@@ -577,13 +579,14 @@ def test_two_masters_commands_for_one_station_keep_their_order_through_a_pause(g
         time.sleep(0.3)
         second.send(value + 1, point=2)
         gateway.send_signal(signal.SIGCONT)
-        commands = [rtu.take(), rtu.take()]
-        for command in commands:
-            rtu.answer(command, CONFIRMED)
-        assert [master.answer() for master in masters] == [CONFIRMED] * 2
-        orders.append([command[6] for command in commands])
-    with known_bug("only commands for one object are ordered between masters"):
-        assert [2, 1] not in orders
+        assert [master.answer() for master in masters] == [CONFIRMED | NEGATIVE] * 2
+        # The RTU's next command is this one, which one master alone has sent in a pause.
+        gateway.send_signal(signal.SIGSTOP)
+        first.send(value, point=3)
+        time.sleep(0.3)
+        gateway.send_signal(signal.SIGCONT)
+        rtu.answer(command := rtu.take(), CONFIRMED)
+        assert (command[6], first.answer()) == (3, CONFIRMED)
 
 
 def test_a_file_that_cannot_be_replaced_holds_up_no_other(grid):
@@ -667,16 +670,23 @@ def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone
     assert "receiver-2" in table
 
 
-@pytest.mark.parametrize("both", [False, True])
-def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid, both):
+@pytest.mark.parametrize("also", ["nothing", "the master's", "the receiver's disk", "the notes"])
+def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid, also):
     plant, master = working_plant(grid)
     rtu = BareRtu(plant)
     master.send(1)
     slow = rtu.take()
+    if also == "the notes":
+        plant.notes.unlink()
     plant.gateways.pop("rtu").kill()
+    if also == "the receiver's disk":
+        grid.kill("receiver-1")
+        shutil.rmtree(grid / "receiver-1/data")
+        grid.start("receiver-1")
+        eventually("the receiver", lambda: grid.is_live("receiver-1"))
     with (grid / "rtu.log").open("a") as log:
         grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()], stderr=log)
-    if both:
+    if also == "the master's":
         plant.restart("master")
         master = BareMaster()
     rtu, earlier = BareRtu(plant), len(plant.log("master"))
@@ -684,8 +694,17 @@ def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands
     again = rtu.take()
     rtu.answer(slow, CONFIRMED | NEGATIVE)
     rtu.answer(again, CONFIRMED)
-    eventually(
-        "its end", lambda: re.search("by the RTU|its gateway restarted", plant.log("master")[earlier:])
-    )
-    with known_bug("no gateway remembers the unanswered command") if both else nullcontext():
-        assert "by the RTU" not in plant.log("master")[earlier:]
+    eventually("its end", lambda: re.search("by the RTU|for an equal command", plant.log("master")[earlier:]))
+    assert "by the RTU" not in plant.log("master")[earlier:]
+    # With the notes, a restart costs no other command its answer. Without, it does so for a minute.
+    began = time.monotonic()
+    master.send(2)
+    rtu.answer(rtu.take(), CONFIRMED)
+    if also == "the notes":
+        eventually("the doubt", lambda: plant.log("master")[earlier:].count("its gateway restarted") == 2)
+        time.sleep(began + 64 - time.monotonic())
+        # Neither has answered the gateways' tests of its connection.
+        master, rtu = BareMaster(), BareRtu(plant)
+        master.send(2)
+        rtu.answer(rtu.take(), CONFIRMED)
+    assert master.answer() == CONFIRMED

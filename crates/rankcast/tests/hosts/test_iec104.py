@@ -9,6 +9,7 @@ import threading
 import time
 from contextlib import suppress
 from datetime import datetime
+from pathlib import Path
 
 import c104
 import pytest
@@ -26,6 +27,7 @@ class Plant:
 
     def __init__(self, grid, *flags):
         self.grid, self.gateways, self.operated, self.on_operate = grid, {}, [], lambda: None
+        grid.stack.callback(lambda: self.notes.unlink(missing_ok=True))
         grid.init(*flags, rate=2000)
         grid.start()
         (grid / "stations.csv").write_text("Common Address;Receiver\n17;receiver-1\n18;receiver-2\n")
@@ -60,6 +62,9 @@ class Plant:
             command = [RANKCAST, "gateway", "iec104", *SIDES[side].split()]
             self.gateways[side] = self.grid.process(command, stderr=log)
         eventually(side, lambda: "listening" in self.log(side) or "connected to" in self.log(side))
+        if side == "rtu":
+            files = (Path(os.path.realpath(it)) for it in Path(f"/proc/{self.gateways[side].pid}/fd").iterdir())
+            self.notes = next(it for it in files if it.name.startswith("rankcast-iec104"))
 
 
 class BareMaster:
