@@ -51,7 +51,7 @@ async fn a_receiver_keeps_no_name_that_a_consumer_leaves_and_never_had() {
     let grid = receiver();
     let holder = Some(proto::Holder { name: "c".into(), started_us: 1, ..Default::default() });
     let first = proto::SubscribeRequest {
-        starts: vec![Start::Now("north".into()).into()],
+        starts: vec![Start::Oldest("north".into()).into()],
         holder,
         ..Default::default()
     };
