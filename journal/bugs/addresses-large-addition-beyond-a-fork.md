@@ -1,6 +1,6 @@
 # A receiver takes another's command after a fork has added over 33 to its group
 
-It is open. A second reader (a model) proposed a fix, and another model built it.
+It is closed from topology format 7, by [naming a large set by its hash](../large-groups.md). At format 6 it now takes about 290 additions. What follows is how it stood in 0.6.0.
 
 **How it shows.** One side of a fork adds 40 receivers to a group. The other side gives the first of their ids to a substation outside it, which delivers the group's command. In the simulator that took a receiver that got batches and no gossip. With gossip, the rival version came first, and it gave an `ambiguous` gap.
 

@@ -13,6 +13,9 @@ const FIRST_NAMED_ID: NodeId = NodeId(1 << 31);
 /// More than a region's substations, in about 30 KB.
 const MAX_LEFT_OUT: usize = 256;
 
+/// Those of eight merges in a row. A batch from before them has long expired.
+const MAX_SIDES: usize = 16;
+
 /// What a batch calls a receiver, from format 6: the start of its first key. It stays through new keys, names and ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Badge(pub [u8; 8]);
@@ -43,6 +46,9 @@ pub struct Identities {
     /// Release 0.6.0 set this where it lowered the format to 5. It is only read, as a part of the hash of such a version.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_lowered: bool,
+    /// From format 7, for each side of the latest merges: the badges that it gave to ids which the other side gave otherwise.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sides: Vec<BTreeMap<NodeId, Badge>>,
     /// In the stand-in for a merge: the nodes of both sides.
     #[serde(skip)]
     merged: Vec<Member>,
@@ -87,6 +93,25 @@ impl Topology {
         self.badge(id).or_else(|| *self.extensions.identities.former.get(&id)?)
     }
 
+    /// Each list of badges that some ids may have stood for, in this version or one that it was made from.
+    pub fn readings_of(&self, ids: &[NodeId]) -> impl Iterator<Item = Vec<Badge>> {
+        let sides = std::iter::once(None).chain(self.extensions.identities.sides.iter().map(Some));
+        sides.filter_map(move |side| {
+            let badge = |id: &NodeId| side.and_then(|side| side.get(id).copied()).or(self.badge_once_of(*id));
+            ids.iter().map(badge).collect()
+        })
+    }
+
+    /// How it and the sides of its own merges read the ids that an `other` version reads otherwise.
+    fn sides_against(&self, other: &Self) -> Vec<BTreeMap<NodeId, Badge>> {
+        let Identities { former, sides, .. } = &self.extensions.identities;
+        let read =
+            self.nodes.keys().chain(former.keys()).filter_map(|&id| Some((id, self.badge_once_of(id)?)));
+        let own = BTreeMap::from_iter(read.filter(|&(id, badge)| other.badge_once_of(id) != Some(badge)));
+        let earlier = sides.iter().map(|side| own.clone().into_iter().chain(side.clone()).collect());
+        std::iter::once(own.clone()).chain(earlier).collect()
+    }
+
     /// The last version in which another receiver's machine took this one's name, or 0. What either machine had
     /// confirmed by then says nothing of the other.
     pub fn replaced_in(&self, id: NodeId) -> u64 {
@@ -127,6 +152,10 @@ impl Topology {
     pub(crate) fn merge_identities(&mut self, sides: [&Self; 2]) {
         let own = &mut self.extensions.identities;
         own.merged = sides.into_iter().flat_map(Self::members).collect();
+        let [ours, theirs] = [sides[0].sides_against(sides[1]), sides[1].sides_against(sides[0])];
+        // By turns, so that the oldest of either come last.
+        let nth = |at| ours.get(at).into_iter().chain(theirs.get(at));
+        own.sides = (0..MAX_SIDES).flat_map(nth).take(MAX_SIDES).cloned().collect();
         let former = sides.into_iter().flat_map(|side| &side.extensions.identities.former);
         former.for_each(|(&id, &badge)| note_former(&mut own.former, id, badge));
         own.left_out.extend(Vec::from_iter(
@@ -174,7 +203,7 @@ impl Topology {
 /// Fills in who `topology`'s nodes were in `previous`.
 pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
     let (mut before, mut now) = (previous.receiving_members(), topology.receiving_members());
-    let Identities { left_out, merged, .. } = &previous.extensions.identities;
+    let Identities { left_out, merged, sides, .. } = &previous.extensions.identities;
     let keys = BTreeMap::from_iter(now.iter().map(|member| (member.name.clone(), member.key)));
     let candidates = before.iter().filter(|_| !merged.is_empty()).chain(left_out);
     let still_out =
@@ -194,6 +223,11 @@ pub(crate) fn inherit(topology: &mut Topology, previous: &Topology) {
         former,
         left_out: still_out,
         replaced: replacements(topology, &before, &now),
+        sides: sides
+            .iter()
+            .filter(|side| topology.format >= Format::Seven && !side.is_empty())
+            .cloned()
+            .collect(),
         merged: Vec::new(),
     };
 }

@@ -80,7 +80,11 @@ impl Topology {
         const PUBLISHER_BYTES_A_SECOND: u64 = 20;
         /// Room for a few of the smallest segments.
         const LEAST_BYTES: u64 = 200_000;
-        let traffic = self.streams.get(&stream).map_or(0, Stream::stored_rate);
+        // Format 6 lists a group's badges in each of its batches, as far as they fit. The first 32 are allowed for.
+        let groups = self.extensions.groups.values().filter(|_| self.format < crate::Format::Seven);
+        let badges = groups.map(|members| 8 * (members.len().clamp(32, 289) as u64 - 32)).max().unwrap_or(0);
+        let traffic =
+            self.streams.get(&stream).map_or(0, |it| it.stored_rate() + u64::from(it.rate) * badges);
         2 * (traffic + publishers * PUBLISHER_BYTES_A_SECOND) * (self.retention.as_secs() + LATE_S)
             + LEAST_BYTES
     }

@@ -112,13 +112,12 @@ fn judge(format: Format, receivers: usize, knows_rival: bool, seeds: u8) -> [usi
 
 #[test]
 fn every_receiver_can_tell_through_forks_merges_new_keys_new_names_and_changes_of_groups() {
-    assert_eq!(judge(Format::Six, 4, false, 60)[1], 0);
+    assert_eq!([Format::Six, Format::Seven].map(|format| judge(format, 4, false, 60)[1]), [0, 0]);
 }
 
 #[test]
-fn a_group_too_large_to_list_is_never_misjudged_and_seldom_in_doubt() {
-    let [told, untold] = judge(Format::Six, 60, true, 10);
-    assert!(1000 * untold < told, "{untold} of {told}");
+fn a_group_of_sixty_is_never_misjudged_or_in_doubt_at_format_6() {
+    assert_eq!(judge(Format::Six, 60, false, 10)[1], 0);
 }
 
 #[test]
@@ -205,12 +204,51 @@ fn unequal_sides(format: Format, added: usize) -> (Mesh, Mesh, NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a batch lists only 32 badges")]
 fn a_group_that_an_unknown_fork_has_enlarged_by_many_reaches_nobody_who_has_one_of_its_ids() {
-    let takes_it = |added| {
-        let (west, east, other) = unequal_sides(Format::Six, added);
-        address(&west, "east").0.include(other, &east) == Some(true)
+    let answer = |format, added| {
+        let (west, east, other) = unequal_sides(format, added);
+        address(&west, "east").0.include(other, &east)
     };
-    assert!(!takes_it(33));
-    assert!(!takes_it(34), "known bug: a batch lists only 32 badges");
+    assert_eq!([33, 34, 280].map(|added| answer(Format::Six, added)), [Some(false); 3]);
+    assert_eq!([32, 33, 34, 400].map(|added| answer(Format::Seven, added)), [Some(false), None, None, None]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: format 6 lists only the badges that fit")]
+fn at_format_6_a_group_that_an_unknown_fork_has_enlarged_by_hundreds_reaches_nobody_else() {
+    let (west, east, other) = unequal_sides(Format::Six, 400);
+    let answer = address(&west, "east").0.include(other, &east);
+    assert!(answer != Some(true), "known bug: format 6 lists only the badges that fit");
+}
+
+#[test]
+fn a_version_can_tell_a_large_group_of_any_version_that_it_was_made_from() {
+    for seed in 0..20 {
+        let dice = &mut Dice(blake3::Hasher::new().update(&[seed]).finalize_xof());
+        let versions = draw_versions(Format::Seven, 40, dice);
+        for (source, own) in versions.iter().flat_map(|it| versions.iter().map(move |own| (it, own))) {
+            let (to, _) = address(source, "east");
+            let is_known = source.hash() == own.hash() || own.was_made_from(source) == Some(true);
+            assert!(to.set_hash().is_some() && (to.badges(own).is_some() || !is_known), "seed {seed}");
+        }
+    }
+    assert!(judge(Format::Seven, 40, false, 5)[0] > 0);
+}
+
+/// Release 0.6.0 wrote these bytes at format 5, for `east`, and 0.5.0 only their ids.
+#[test]
+fn a_stored_batch_of_format_5_is_never_misjudged() {
+    let (west, east, other) = unequal_sides(Format::Six, 1);
+    let id = west.node_named("w0").unwrap();
+    let name = *blake3::hash(b"w0").as_bytes().first_chunk::<8>().unwrap();
+    let bare = Addressees::only([id]).unwrap();
+    let ids: Vec<u8> = rankcast_wire::decode(&rankcast_wire::encode(&bare)).unwrap();
+    let meaning = rankcast_wire::encode(&([1u8; 4], &[0u8; 0][..], u64::from_le_bytes(name), &name[..4]));
+    let tagged: Addressees =
+        rankcast_wire::decode(&rankcast_wire::encode(&[&ids[..], &meaning].concat())).unwrap();
+    assert_eq!([bare.include(id, &west), tagged.include(id, &west)], [Some(true); 2]);
+    assert_eq!(
+        [bare.include(other, &east.with_rival_keys(&[west])), tagged.include(other, &east)],
+        [None; 2]
+    );
 }

@@ -12,8 +12,8 @@ use rankcast_wire::{
 };
 
 use super::{
-    cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, others::Others,
-    shares::Pace, timely::Lateness,
+    cancelled::Cancelled, clock::Clock, horizon::Horizon, losses::Owed, membership::Verdict, opener::Opener,
+    others::Others, shares::Pace, timely::Lateness,
 };
 use crate::{
     fetch::{ASK_LIFE, Fetcher, Owner},
@@ -152,7 +152,7 @@ impl Cursor {
     /// Delivers what it can of what is for `me`, and returns the gaps that it met.
     pub fn advance(
         &mut self,
-        (me, topology, opener, others): (NodeId, &Topology, &mut Opener, &Others),
+        (me, topology, opener, others): (NodeId, &Topology, &mut Opener, &mut Others),
         store: &Store,
         fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
@@ -196,10 +196,11 @@ impl Cursor {
                 .and_then(|it| it.batch(self.position))
             {
                 self.compare(batch.follows());
-                let is_for_me = batch.is_for(me, topology);
-                if self.forked {
+                let verdict =
+                    others.membership.judge(&batch, me, topology, out.now < clock.silent_from(), out.now);
+                if self.forked || verdict == Verdict::Pending {
                     break;
-                } else if is_for_me.is_none() {
+                } else if verdict == Verdict::Ambiguous {
                     self.tell_passed(out);
                     let (seqs, cause) = (self.position..self.position + 1, GapCause::Ambiguous);
                     let run = gaps.pop_if(|(last, why)| (last.end, *why) == (seqs.start, cause));
@@ -207,7 +208,7 @@ impl Cursor {
                     self.note_skipped(seqs.clone());
                     self.step_past(batch.history(), out.now);
                     self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
-                } else if is_for_me == Some(true) {
+                } else if verdict == Verdict::Mine {
                     self.tell_passed(out);
                     let Some(batch) = opener.open(batch) else { break };
                     self.deliver(batch, out);
@@ -422,7 +423,7 @@ mod tests {
                 NodeId(0),
                 &rankcast_topology::Sample::new().stream("s", &["r"]).mesh(),
                 &mut Opener::default(),
-                &Others::default(),
+                &mut Others::default(),
             ),
             &Store::default(),
             &Fetcher::new(),

@@ -6,11 +6,14 @@ use rangemap::RangeSet;
 use rankcast_topology::{NodeId, Topology};
 use rankcast_wire::{Generation, History, Seq};
 
+use super::membership::Membership;
+
 /// Past this the lowest runs are forgotten, and give a gap as if the receiver had never seen them.
 const MAX_RUNS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Others {
+    pub membership: Membership,
     seqs: RangeSet<Seq>,
     /// The log's history at the end of each run.
     histories: BTreeMap<Seq, History>,
@@ -23,7 +26,8 @@ impl Others {
         let mut last = None;
         for (seq, to) in generation.addressed() {
             let known = last.take().filter(|(same, _)| *same == to);
-            let is_others = known.map_or_else(|| to.include(me, topology) == Some(false), |it| it.1);
+            let is_others =
+                known.map_or_else(|| self.membership.is_among(&to, me, topology) == Some(false), |it| it.1);
             last = Some((to, is_others));
             if is_others {
                 self.seqs.insert(seq..seq + 1);
@@ -44,8 +48,9 @@ impl Others {
             (it.additions.past.revoked.len(), it.doubtful_ids().filter(|it| it.0 == me).count())
         };
         if doubts(before) != doubts(topology) {
-            *self = Self::default();
+            (self.seqs, self.histories) = Default::default();
         }
+        self.membership.set_mesh(me, before, topology);
     }
 
     /// The end of the run that holds `seq`.

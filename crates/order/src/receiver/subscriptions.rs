@@ -330,7 +330,7 @@ impl Subscriptions {
                 timely::raise_floor(cursor, horizon.first(true), fetcher, routes, out);
             }
             for (seqs, cause) in cursor.advance(
-                (routes.node, &routes.mesh, &mut self.opener, &self.others),
+                (routes.node, &routes.mesh, &mut self.opener, &mut self.others),
                 &self.store,
                 fetcher,
                 horizon,

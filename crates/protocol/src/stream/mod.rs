@@ -1,6 +1,7 @@
 //! One stream's lane, in each role.
 
 mod arrivals;
+mod badge_sets;
 mod bulletin;
 mod changeover;
 mod claims;
@@ -14,6 +15,7 @@ mod relay;
 mod source;
 mod way_back;
 
+pub use badge_sets::WithBadgeSets;
 pub use joined::Joining;
 pub use keeper::Keeper;
 pub use receiver::Receiver;

@@ -136,9 +136,8 @@ fn a_stored_digest_refuses_a_job_that_began_otherwise() {
 fn a_stored_high_water_mark_shows_that_the_keepers_have_lost_the_log() {
     // Earlier releases kept none.
     on_each_from(3, |grid| {
-        // Where relays are witnesses, a writer first waits for one. That is emptied too, so only the mark can tell.
-        let witness = grid.path("relay-2/data/furthest-0").exists().then_some("relay-2");
-        for node in ["keeper-1", "keeper-2", "keeper-3"].into_iter().chain(witness) {
+        // A writer first waits for a relay. That is emptied too, so only the mark can tell.
+        for node in ["keeper-1", "keeper-2", "keeper-3", "relay-2"] {
             fs::remove_dir_all(grid.path(&format!("{node}/data"))).unwrap();
             grid.start(node);
         }

@@ -53,6 +53,17 @@ impl Grid {
     }
 
     fn offer(&mut self, source: &str, request: u64, to: &[&str], valid_for_ms: Option<u32>) {
+        self.offer_bytes(source, request, to, valid_for_ms, 48_000);
+    }
+
+    fn offer_bytes(
+        &mut self,
+        source: &str,
+        request: u64,
+        to: &[&str],
+        valid_for_ms: Option<u32>,
+        len: usize,
+    ) {
         let publish = Publish {
             publisher: "p".into(),
             request,
@@ -62,7 +73,7 @@ impl Grid {
             made: None,
             valid_for_ms,
             to: to.iter().map(|&name| name.into()).collect(),
-            payload: vec![7; 48_000].into(),
+            payload: vec![7; len].into(),
         };
         self.world.request(self.id(source), STREAM, Request::Publish { ticket: request, publish });
     }
@@ -324,4 +335,45 @@ fn a_batch_that_is_numbered_just_as_the_log_halts_goes_to_its_group_as_at_the_co
     let got = grid.read(grid.id("y"));
     assert_eq!(got.len(), 1);
     assert!(got == ["Batch"], "known bug: it was signed before the group changed");
+}
+
+/// One side of a fork adds 400 receivers to a group. The other side, two relays away, gives the first
+/// of their ids to `other`. Both sides have `near`, which is in the group. Returns the grid, `other` and `near`.
+fn beyond_a_fork_that_enlarged_a_group(sealed: bool) -> (Grid, [NodeId; 2]) {
+    let common = sample(Format::Seven).link("r", "mid").link("mid", "far").receiver("near", &["far"]);
+    let mut common = with_east(common, "near");
+    common.draft.streams[0].sealed = sealed;
+    let add =
+        |sample: Sample, nth| with_east(sample.receiver(&format!("w{nth}"), &["r"]), &format!("w{nth}"));
+    let west = (0..400).fold(common.clone(), add).after(&common.mesh());
+    let east = common.clone().receiver("other", &["far"]).after(&common.mesh());
+    let mut grid = Grid::new(common.mesh());
+    let beyond = ["mid", "far", "near", "other"].map(|name| (east.node_named(name).unwrap(), name));
+    beyond[..3].iter().for_each(|&(id, _)| grid.world.kill(id));
+    grid.apply(west);
+    for (id, name) in beyond {
+        grid.world.install(id, Sample::key(name), east.clone());
+        grid.world.start(id);
+    }
+    grid.wait(5);
+    (grid, [beyond[3].0, beyond[2].0])
+}
+
+#[test]
+fn receivers_beyond_a_fork_fetch_a_large_group_and_take_just_their_own_commands() {
+    for (sealed, source_dies) in [(false, false), (true, false), (false, true)] {
+        let (mut grid, [other, near]) = beyond_a_fork_that_enlarged_a_group(sealed);
+        assert!(grid.is_committed("s", 1, &["east"], None));
+        // These share a generation, and have another set.
+        for request in 2..=4 {
+            grid.offer_bytes("s", request, &["east", "x"], None, 20);
+        }
+        grid.wait(1);
+        assert!(grid.is_committed("s", 5, &["near"], None));
+        if source_dies {
+            ["s", "t"].into_iter().for_each(|source| grid.world.kill(grid.id(source)));
+        }
+        assert_eq!(grid.read(other), ["Passed"; 5]);
+        assert_eq!(grid.read(near), ["Batch"; 5]);
+    }
 }

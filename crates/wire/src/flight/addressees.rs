@@ -1,20 +1,22 @@
 //! The receivers that a batch is for.
 //!
 //! ```text
-//! addressees = ids ‖ meaning
+//! addressees = ids ‖ meaning ‖ set hash?
 //! ```
 //!
 //! Ids are short, but another topology may have given them to other receivers. So the [`Meaning`] says whom
-//! they stand for. Release 0.5.0 wrote none, and reads no further than the ids.
+//! they stand for, or from topology format 7 the hash of a larger set does. Stored batches of release 0.5.0 have neither.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use rankcast_topology::{Badge, Format, NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// It holds any set among 16,000 consecutive ids, and any 200 ids at all. Release 0.5.0 reads no longer addressees.
+use super::SetHash;
+
+/// It holds any set among 16,000 consecutive ids, and any 200 ids at all.
 const MAX_ID_BYTES: usize = 2048;
-/// So many addressees have their badges listed. That takes a third of what a keeper allows for beside a batch.
+/// From format 7, so many addressees have their badges listed. That takes a third of what a keeper allows for beside a batch.
 const MAX_BADGES: usize = 32;
 /// So much of a name's hash tells it from those that a fork may have given its id.
 const TAG_BYTES: usize = 4;
@@ -42,9 +44,9 @@ struct Meaning<'a> {
     /// The badges of those with the highest ids, in order and end to end. They are the latest to have been added, and so
     /// the ones that topologies can disagree about.
     badges: &'a [u8],
-    /// The sum of the others' badges. Format 5 lists no badge, and has the sum of the hashes of all their names.
+    /// At format 6, the sum of the badges that did not fit. Format 5 listed none, and had the sum of the hashes of all names.
     others: u64,
-    /// At format 5, in place of the badges: the start of each of those hashes.
+    /// In batches of format 5, in place of the badges: the start of each of those hashes.
     tags: &'a [u8],
 }
 
@@ -55,24 +57,32 @@ impl Addressees {
     /// The `receivers` that `names` stand for in a topology, unless they take more than [`MAX_ADDRESS_BYTES`].
     pub fn named(names: &[String], receivers: &[NodeId], topology: &Topology) -> Option<Self> {
         let bare = Self::only(receivers.iter().copied())?;
-        let (ids, has_badges) = (bare.ids(), topology.format >= Format::Six);
-        let (others, listed) =
-            ids.split_at(ids.len().saturating_sub(if has_badges { MAX_BADGES } else { 0 }));
-        let badges = listed.iter().map(|&id| Some(topology.badge(id)?.0)).collect::<Option<Vec<_>>>()?;
-        let tagged = ids.iter().rev().take(if has_badges { 0 } else { MAX_BADGES });
-        let tags = tagged.map(|&id| name_hash::<TAG_BYTES>(id, topology)).collect::<Option<Vec<_>>>()?;
+        let ids = bare.ids();
+        let badges = ids.iter().map(|&id| topology.badge(id)).collect::<Option<Vec<_>>>()?;
+        let hash = (topology.format >= Format::Seven && ids.len() > MAX_BADGES).then(|| SetHash::of(&badges));
+        // The rest of a meaning takes the room of three.
+        let room = (MAX_ADDRESS_BYTES - bare.bytes().len()) / size_of::<Badge>() - 3;
+        let unlisted = if hash.is_some() { ids.len() } else { ids.len().saturating_sub(room) };
         let meaning = Meaning {
             names: names_digest(names),
-            badges: badges.as_flattened(),
-            others: sum(others, has_badges, topology)?,
-            tags: tags.as_flattened(),
+            badges: &Vec::from_iter(badges[unlisted..].iter().flat_map(|badge| badge.0)),
+            others: if hash.is_some() { 0 } else { sum(&ids[..unlisted], true, topology)? },
+            tags: &[],
         };
-        let bytes = [bare.bytes(), &crate::encode(&meaning)].concat();
-        if topology.format < Format::Six && bytes.len() > MAX_ID_BYTES {
-            Some(bare)
-        } else {
-            Self::from_bytes(&bytes)
-        }
+        let hash = hash.map(|hash| crate::encode(&hash)).unwrap_or_default();
+        Self::from_bytes(&[bare.bytes(), &crate::encode(&meaning), &hash].concat())
+    }
+
+    /// The hash that stands for them, if they are too many to list.
+    pub fn set_hash(&self) -> Option<SetHash> {
+        let (_, rest) = postcard::take_from_bytes::<(Form, Meaning)>(self.0.as_ref()?).ok()?;
+        postcard::from_bytes(rest).ok()
+    }
+
+    /// The badges that its [hash](Self::set_hash) stands for, if a topology knows whom the source gave those ids.
+    pub fn badges(&self, topology: &Topology) -> Option<Vec<Badge>> {
+        let (hash, ids) = (self.set_hash()?, self.ids());
+        topology.readings_of(&ids).find(|badges| SetHash::of(badges) == hash)
     }
 
     /// Just these ids, as release 0.5.0 wrote them, unless they are too many.
@@ -102,17 +112,19 @@ impl Addressees {
     }
 
     /// Whether one of a topology's receivers is among them, if that can be told. It always can where every addressee's
-    /// badge is listed.
+    /// badge is listed, or the topology is the source's or was made from that.
     pub fn include(&self, receiver: NodeId, topology: &Topology) -> Option<bool> {
         let Some((form, meaning)) = self.parts() else { return Some(true) };
         let badges = meaning.badges.as_chunks().0;
-        if topology.badge(receiver).is_some_and(|badge| badges.contains(&badge.0)) {
+        if self.set_hash().is_some() {
+            return Some(self.badges(topology)?.contains(&topology.badge(receiver)?));
+        } else if topology.badge(receiver).is_some_and(|badge| badges.contains(&badge.0)) {
             return Some(true);
         }
         let ids = self.ids();
         let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
         if topology.format < Format::Six && listed.contains(&receiver) {
-            // Its topology does not say what its first key was.
+            // `verify` may be given a stored topology, which does not say what the receiver's first key was.
             return None;
         }
         let is_unlisted = |id| listed.first().is_none_or(|&first| id < first) && form.contains(id);
@@ -135,7 +147,10 @@ impl Addressees {
     /// The ids that a topology has for them, if that can be told. One that it has removed keeps the id that it had.
     pub fn receivers(&self, topology: &Topology) -> Option<BTreeSet<NodeId>> {
         let (ids, meaning) = (self.ids(), self.parts()?.1);
-        let badges = meaning.badges.as_chunks().0;
+        let badges = match self.set_hash() {
+            Some(_) => Vec::from_iter(self.badges(topology)?.into_iter().map(|badge| badge.0)),
+            None => meaning.badges.as_chunks().0.to_vec(),
+        };
         let (others, listed) = ids.split_at(ids.len().saturating_sub(badges.len()));
         let is_undoubted = || {
             topology.doubtful_ids().all(|(_, id)| others.binary_search(&id).is_err())
@@ -151,12 +166,8 @@ impl Addressees {
                 .or((topology.has_given_out(id) && topology.key(id).is_none()).then_some(id)),
         };
         let find_other = |id| topology.badge_once_of(id).map_or(Some(id), |badge| find((id, badge.0)));
-        let found = listed
-            .iter()
-            .copied()
-            .zip(badges.iter().copied())
-            .map(find)
-            .chain(others.iter().copied().map(find_other));
+        let found =
+            listed.iter().copied().zip(badges).map(find).chain(others.iter().copied().map(find_other));
         is_sure.then(|| found.collect())?
     }
 

@@ -85,7 +85,7 @@ impl Attestation {
 }
 
 impl Inclusion {
-    fn root(&self, count: u16, batch: Hash) -> Option<Hash> {
+    pub fn root(&self, count: u16, batch: Hash) -> Option<Hash> {
         let (mut hash, mut path, mut place, mut width) =
             (leaf(&self.info, batch), self.path.iter(), self.place, count);
         while width > 1 {

@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use rankcast_topology::{MessageKey, NodeId, Topology, Verified};
 
-use super::{Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion};
+use super::{
+    AddressProof, Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion,
+    batch_hash,
+};
 use crate::History;
 
 /// One client message, which a signed header vouches for. Clones are cheap.
@@ -94,14 +97,29 @@ impl Batch {
 
     /// The bytes of an [`Attestation`] for it, which `rankcast verify` reads.
     pub fn attestation(&self) -> Bytes {
+        let inclusion = self.inclusion();
+        let opening = self.info().seal.zip(self.member.as_ref().and_then(|member| member.key));
+        Attestation { header: self.header().signed().clone(), inclusion, opening }.bytes()
+    }
+
+    /// What shows that its addressees were signed. It must not have been opened.
+    pub fn address_proof(&self) -> AddressProof {
+        AddressProof {
+            header: self.header().signed().clone(),
+            generation: self.generation.index() as u8,
+            member: self
+                .inclusion()
+                .map(|inclusion| (inclusion, self.info().seal, batch_hash(self.payload()))),
+        }
+    }
+
+    fn inclusion(&self) -> Option<Inclusion> {
         let is_bundled = matches!(self.generation.info().content, Content::Bundle { .. });
-        let inclusion = self.member.as_ref().filter(|_| is_bundled).map(|member| Inclusion {
+        self.member.as_ref().filter(|_| is_bundled).map(|member| Inclusion {
             generation: self.generation.index() as u8,
             place: member.place,
             info: member.info.clone(),
             path: self.generation.path(member.place),
-        });
-        let opening = self.info().seal.zip(self.member.as_ref().and_then(|member| member.key));
-        Attestation { header: self.header().signed().clone(), inclusion, opening }.bytes()
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 mod addressees;
 mod attestation;
+mod badge_set;
 mod batch;
 mod bundle;
 mod generation;
@@ -17,6 +18,7 @@ use std::{ops::Range, time::Duration};
 
 pub use addressees::{Addressees, MAX_ADDRESS_BYTES};
 pub use attestation::Attestation;
+pub use badge_set::{AddressProof, SetHash};
 pub use batch::Batch;
 pub use bundle::{MAX_BUNDLE_BATCHES, Record};
 use bytes::Bytes;
