@@ -14,6 +14,6 @@
 
 **Where a checkpoint and entries that it lists are both damaged,** nothing can stand in. The log then ends before the break, and what follows is [salvaged](log-order-ends-the-log-at-damage.md). `an_order_loses_no_sound_batch_to_damage_in_a_segment_and_…` was the expected failure. 80 random mixes of damage to four segments also passed. The first build lost the last entry before the break, whose commit only a later segment shows.
 
-**What is left.** Such a break among due batches still costs that keeper the earlier ones. No salvage reaches there, and a checkpoint does not show which of its last entries were replaced. Nothing was tried for it. `an_order_loses_no_sound_batch_to_such_damage_among_due_batches` is the expected failure. A start also holds at most six harmed segments, and gives up what lies behind more.
+**Such a break among due batches** still cost that keeper the earlier ones, and a start gave up what lay behind six harmed segments. The keeper now [scans those segments](../sound-frames-are-the-truth.md). `an_order_loses_no_sound_batch_to_such_damage_among_due_batches` was the expected failure.
 
 **Cost.** One read of up to 32 MiB for each damaged checkpoint. One among due batches raises no alarm.

@@ -156,13 +156,15 @@ impl Index {
         self.at(self.base.at.index + self.slots.partition_point(|slot| slot.step.epoch <= epoch) as u64).0
     }
 
+    /// The last entry of each epoch up to `index`, newest first.
+    pub fn ends(&self, index: u64) -> impl Iterator<Item = Position> {
+        let earlier = |end: &Position| (end.epoch > self.base.at.epoch).then(|| self.end_of(end.epoch - 1));
+        std::iter::successors(Some(self.at(index).0), earlier)
+    }
+
     /// Describes the log up to `index` to a peer.
     pub fn shape(&self, index: u64) -> Shape {
-        let earlier = |end: &Position| (end.epoch > self.base.at.epoch).then(|| self.end_of(end.epoch - 1));
-        Shape {
-            ends: std::iter::successors(Some(self.at(index).0), earlier).collect(),
-            base: self.base.at.index,
-        }
+        Shape { ends: self.ends(index).collect(), base: self.base.at.index }
     }
 
     /// The index of the last entry that this log and a peer's both still hold.

@@ -11,6 +11,7 @@ mod rebuild;
 mod reclaim;
 mod reindex;
 mod salvage;
+mod scan;
 mod seal;
 mod segment;
 mod tally;
@@ -36,7 +37,7 @@ use rankcast_wire::{
 };
 use reindex::Reindex;
 use salvage::Salvage;
-use seal::{Seal, Sealer};
+use seal::{MAX_EARLIER_ENDS, Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
 pub use tally::Tally;
@@ -518,7 +519,10 @@ impl Store {
         let bequest = self.bequest.clone().filter(|_| due);
         active.bequeathed = bequest.as_ref().map(|left| (active.len, left.rank())).or(active.bequeathed);
         let start = active.len - self.waiting_bytes;
-        let record = (Record::State(state), Some(Seal { bequest, start, ..active.sealer.seal(active.len) }));
+        let earlier_ends = self.index.ends(state.commit.index).skip(1).filter(|end| end.index > 0);
+        let earlier_ends = earlier_ends.take(MAX_EARLIER_ENDS).collect();
+        let seal = Seal { bequest, start, earlier_ends, ..active.sealer.seal(active.len) };
+        let record = (Record::State(state), Some(seal));
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

@@ -50,6 +50,8 @@ pub struct Patches {
     ends: BTreeMap<u64, Seq>,
     /// The list of stranded spans may be on the disk.
     is_listed: bool,
+    /// A segment ends before a span that the list names in it.
+    is_cut_short: bool,
 }
 
 impl Patches {
@@ -70,6 +72,8 @@ impl Patches {
             list.and_then(open_frame).map(|(it, _)| it).unwrap_or_default();
         let is_stored =
             |span: &Span| lengths.get(&span.place.segment).is_some_and(|&len| span.place.end() <= len);
+        patches.is_cut_short =
+            stranded.iter().any(|(_, span)| lengths.contains_key(&span.place.segment) && !is_stored(span));
         stranded
             .into_iter()
             .filter(|(_, span)| is_stored(span))
@@ -156,6 +160,11 @@ impl Patches {
 
     pub fn copied_bytes(&self) -> u64 {
         self.copied_bytes
+    }
+
+    /// Whether it knows the stranded flights of a segment, so that nobody need search that for them.
+    pub fn lists(&self, segment: u64) -> bool {
+        self.ends.contains_key(&segment) && !self.is_cut_short
     }
 
     /// The first segment that it needs.

@@ -1,6 +1,7 @@
 //! How entries leave a store: from the index to the archive, from there when their room is needed, and then a segment
 //! at a time from the disk.
 
+use bytes::Bytes;
 use rankcast_wire::{
     Outbox, Seq,
     disk::{Done, Op, Outcome, is_missing},
@@ -17,7 +18,7 @@ const LEAST_COST: u64 = 1 << 20;
 const ROOM_BEATS: u32 = 10;
 /// A full disk frees one part in this many of the log at a time.
 const SHED_SHARE: u64 = 8;
-/// How often a checkpoint is read, a beat apart, before what lies behind it is left for peers to supply.
+/// How often a start's walk repeats reads that are refused, a beat apart. From then on it leaves such segments for peers to supply.
 const MOST_REFUSALS: u32 = 600;
 
 impl Store {
@@ -219,16 +220,17 @@ impl Store {
         let Some(mut reindex) = self.reindex.take() else { return };
         let mut stranded = Archive::default();
         let archive = if reindex.is_stranded { &mut stranded } else { &mut self.archive };
-        let goes_on = match result {
-            Ok(Outcome::Read(bytes)) => {
-                let next = reindex.advance(bytes, (self.label, &self.lengths), oldest, archive);
-                next.map(|op| out.disk(token::REINDEX, op)).is_some()
-            }
-            other => {
+        let bytes = match result {
+            Ok(Outcome::Read(bytes)) => bytes,
+            Err(cause) if !is_missing(&cause) && reindex.refusals < MOST_REFUSALS => {
                 (reindex.is_idle, reindex.refusals) = (true, reindex.refusals + 1);
-                reindex.refusals < MOST_REFUSALS && other.is_err_and(|cause| !is_missing(&cause))
+                self.reindex = Some(reindex);
+                return;
             }
+            _ => Bytes::new(),
         };
+        let next = reindex.advance(bytes, (self.label, (&self.lengths, &self.patches)), oldest, archive);
+        let goes_on = next.map(|op| out.disk(token::REINDEX, op)).is_some();
         stranded.into_spans().for_each(|span| self.patches.add(span));
         self.hide_voids();
         if goes_on {

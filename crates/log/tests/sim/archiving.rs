@@ -986,13 +986,18 @@ fn an_order_loses_no_sound_batch_to_damage_in_a_segment_and_in_the_checkpoint_th
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound batches are given up")]
 fn an_order_loses_no_sound_batch_to_such_damage_among_due_batches() {
     check_order_after(
         &[(9, Mishap::BadStart), (10, Mishap::BadMiddle)],
         Disk::Sound,
-        "known bug: sound batches are given up",
+        "sound batches are given up",
     );
+}
+
+#[test]
+fn an_order_loses_no_sound_batch_however_many_segments_are_harmed() {
+    let mishaps = (2..=10).map(|back| (back, Mishap::BadStart));
+    check_order_after(&Vec::from_iter(mishaps), Disk::Sound, "sound batches are given up");
 }
 
 #[test]

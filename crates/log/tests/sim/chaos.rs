@@ -475,9 +475,11 @@ fn run_with_five_and_back(seed: u64) {
 pub fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
-    }
+    let fails = |&seed: &u64| {
+        std::panic::catch_unwind(|| run(seed)).inspect_err(|_| eprintln!("seed {seed} failed")).is_err()
+    };
+    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
+    assert!(failed.is_empty(), "the seeds {failed:?} failed");
 }
 
 #[test]

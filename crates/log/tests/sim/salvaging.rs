@@ -243,9 +243,7 @@ fn an_era_opens_though_one_survivor_has_lost_its_latest_charter() {
     }
 }
 
-/// An expected failure, which stops at the keeper's own invariant: see journal/bugs/log-second-salvage-voids-the-first.md.
 #[test]
-#[should_panic(expected = "is past Fence")]
 fn a_second_salvage_keeps_what_the_first_has_saved() {
     let ([a, b, c], world) = (keepers(), &mut keeping(1, 600, None));
     let commit = |world: &mut World, requests: Range<u64>| {
