@@ -267,17 +267,26 @@ impl Group {
             | Message::Endorsed { .. } => is_source,
             _ => is_member || (is_source && message.is_copying()),
         });
-        if let Some(from) = from.filter(|_| (is_source || is_member) && Message::is_outdated(bytes)) {
-            let detail = format!(
-                "{} runs release 0.4.0 or earlier, which cannot keep a log together with this one. Upgrade all of the \
-                 stream's sources and keepers",
-                self.mesh.node_name(from)
-            );
-            self.alarm("log_outdated", detail, out);
-        } else if entitled.is_none() {
-            out.count(Counter::Malformed, 1);
+        let from = from.filter(|_| is_source || is_member);
+        match (from, entitled) {
+            (Some(from), Some((Message::Claim(claim), _))) if !claim.unpacks => self.note_outdated(from, out),
+            (Some(from), None) if Message::is_outdated(bytes) => self.note_outdated(from, out),
+            // Its word on what has expired goes by an older release or an older `keep_s`.
+            (_, Some((Message::Gossip(gossip), _)))
+                if gossip.holdings.is_none() && self.keeps_due_batches() => {}
+            (Some(from), Some((message, rest))) => return Some((from, message, rest)),
+            _ => out.count(Counter::Malformed, 1),
         }
-        from.zip(entitled).map(|(from, (message, rest))| (from, message, rest))
+        None
+    }
+
+    fn note_outdated(&mut self, node: NodeId, out: &mut Outbox) {
+        let detail = format!(
+            "{} runs a release before 0.6.0, which cannot keep a log together with this one. Upgrade all of the stream's \
+             sources and keepers",
+            self.mesh.node_name(node)
+        );
+        self.alarm("log_outdated", detail, out);
     }
 
     /// A link to `node` that works.
@@ -329,5 +338,66 @@ impl Group {
             let detail = format!("stream {}: {}", self.stream.name, detail.as_ref());
             out.event(Event::Alarm { kind: kind.into(), detail });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::{Sample, Tagged};
+    use rankcast_wire::{Action, Lane};
+
+    use super::*;
+    use crate::message::{Claim, Gossip, News};
+
+    /// Whether a keeper takes a message from a neighbour, and what else it does.
+    fn receive(from: &str, message: Message) -> (bool, Vec<Action>) {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let [node, from] = ["s-k1", from].map(|name| mesh.node_named(name).unwrap());
+        let link = mesh.neighbours(node).iter().find(|far| far.node == from).unwrap().link;
+        let (key, held_keys, entropy) = (Sample::key("s-k1"), Vec::new(), Default::default());
+        let mut group =
+            Group::new(&Identity { node, key, mesh, room: usize::MAX, held_keys, entropy }, StreamId(0));
+        assert!(group.keeps_due_batches());
+        let mut out = Outbox::new(Lane::Stream(StreamId(0)));
+        (group.receive(link, &message.to_vec().into(), &mut out).is_some(), out.actions)
+    }
+
+    #[test]
+    fn a_claim_from_before_release_0_6_0_is_refused_with_an_alarm() {
+        let claim = |unpacks| receive("s", Message::Claim(Tagged(Claim { unpacks, ..Claim::default() })));
+        assert!(matches!(claim(true), (true, done) if done.is_empty()));
+        let (is_taken, done) = claim(false);
+        assert!(
+            !is_taken
+                && matches!(&done[..], [Action::Event(Event::Alarm { kind, .. })] if kind == "log_outdated")
+        );
+    }
+
+    #[test]
+    fn gossip_without_holdings_is_ignored_where_due_batches_are_kept() {
+        let is_taken = |holdings| {
+            let (vote, sightings, doubts) = Default::default();
+            let news = News {
+                vote,
+                sightings,
+                has_relay: true,
+                doubt: None,
+                doubts,
+                invites: false,
+                sealed_since: 0,
+            };
+            let state = Some(Default::default());
+            let gossip = Gossip {
+                state,
+                news,
+                cannot_serve: false,
+                floor: 0,
+                bequest: None,
+                holdings,
+                salvageable: None,
+            };
+            receive("s-k2", Message::Gossip(gossip)).0
+        };
+        assert!(is_taken(Some(Box::default())) && !is_taken(None));
     }
 }

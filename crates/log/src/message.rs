@@ -176,7 +176,8 @@ pub struct Claim {
     /// Nothing but the keepers' invitations has prompted it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub automatic: bool,
-    /// The claimant reads [`Promise::packed`], as release 0.5.0 does not.
+    /// Every release from 0.6.0 on sets it, and keepers refuse a claim without it. An earlier source may have missed the
+    /// version that raised the format, and would write batches that today's nodes judge wrongly.
     pub unpacks: bool,
     pub sightings: Vec<Sighting>,
 }
@@ -185,11 +186,11 @@ pub struct Claim {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Promise {
     pub terms: Tagged<Terms>,
-    /// The latest batches, newest first.
+    /// Always empty. It keeps its place for release 0.6.0.
     pub receipts: Vec<(Seq, Receipt)>,
     pub ledger: Ledger,
     pub annex: Annex,
-    /// Stands for `receipts`, in half the bytes or less, and with their terms.
+    /// The latest batches, newest first.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub packed: Packed,
 }

@@ -18,10 +18,10 @@ use crate::{
     store::Index,
 };
 
-/// How many of the latest batches a new writer of release 0.5.0 is told the numbers of.
-const UNPACKED_RECEIPTS: usize = 4096;
+/// How many of the latest batches a new writer is told the numbers of, at least.
+const LEAST_RECEIPTS: usize = 4096;
 
-/// Any other is told of more only as far as its link carries them in this time, since a failover waits for the promise.
+/// It is told of more only as far as its link carries them in this time, since a failover waits for the promise.
 const PROMISE_TIME: Duration = Duration::from_millis(300);
 const PACKED_BYTES: u64 = 16;
 
@@ -36,8 +36,6 @@ fn fitting_receipts(source: NodeId, group: &Group) -> usize {
 struct Grant {
     fence: Fence,
     claimant: u64,
-    /// See [`Claim::unpacks`].
-    unpacks: bool,
     /// The promise goes once the fence is synced.
     is_promised: bool,
 }
@@ -126,7 +124,7 @@ impl Replica {
     /// A promise is large, and the claim is repeated until it has come, so a repeat gets no other. If the promise is
     /// lost, the source claims a later epoch.
     pub fn claim(&mut self, source: NodeId, claim: &Claim, group: &Group, now: Time) {
-        let &Claim { epoch, claimant, replaces, automatic, unpacks, .. } = claim;
+        let &Claim { epoch, claimant, replaces, automatic, .. } = claim;
         let (index, fence) = (self.store.index(), Fence { epoch, source: Some(source) });
         // Rule 10: a takeover that was held up on its way undoes no later one.
         let is_late = index.tip().epoch > replaces
@@ -139,7 +137,7 @@ impl Replica {
         if is_new && !is_late && is_wanted && self.is_sound() {
             self.fencing.detector.restart(now);
             (self.fencing.fence, self.fencing.grant) =
-                (fence, Some(Grant { fence, claimant, unpacks, is_promised: false }));
+                (fence, Some(Grant { fence, claimant, is_promised: false }));
         }
         let is_granted =
             self.fencing.grant.is_some_and(|grant| (grant.fence, grant.claimant) == (fence, claimant));
@@ -203,19 +201,14 @@ impl Replica {
         // what is known to be committed.
         let (index, epoch) = (self.store.index(), grant.fence.epoch);
         let upto = if era(index.tip().epoch) < era(epoch) { self.commit } else { index.tip().index };
-        let (plain, packed) = if grant.unpacks {
-            (0, fitting_receipts(source, group).max(UNPACKED_RECEIPTS))
-        } else {
-            (UNPACKED_RECEIPTS, 0)
-        };
+        let packed = fitting_receipts(source, group).max(LEAST_RECEIPTS);
         let ledger = index.ledger(upto);
         let terms = Terms {
             epoch,
             claimant: grant.claimant,
             vote: self.vote_upto(upto),
             oldest: self.oldest,
-            has_more_receipts: (1..REMEMBERED).contains(&packed)
-                && index.receipts(upto).nth(packed).is_some(),
+            has_more_receipts: packed < REMEMBERED && index.receipts(upto).nth(packed).is_some(),
             version: group.mesh.version,
             is_isolated: self.is_isolated(group, out.now),
             committed_at_peers: self.committed_at_peers(out.now),
@@ -224,7 +217,7 @@ impl Replica {
         let promise = Promise {
             terms: Tagged(terms),
             packed: Packed::new(index.receipts(upto).take(packed)),
-            receipts: index.receipts(upto).take(plain).map(|(seq, receipt)| (seq, receipt.owned())).collect(),
+            receipts: Vec::new(),
             annex: ledger.annex(),
             ledger,
         };

@@ -231,7 +231,7 @@ fn a_keeper_and_a_source_say_that_a_member_runs_a_release_from_before_charters()
             Process::Writer(writer) => drop(writer.message(link, bytes, out)),
             Process::Keeper(keeper) => keeper.message(link, bytes, out),
         }
-        let says = |action: &Action| matches!(action, Action::Event(Event::Alarm { detail, .. }) if detail.contains("s-k2 runs release 0.4.0"));
+        let says = |action: &Action| matches!(action, Action::Event(Event::Alarm { detail, .. }) if detail.contains("s-k2 runs a release before 0.6.0"));
         assert!(out.actions.iter().any(says));
     }
 }
