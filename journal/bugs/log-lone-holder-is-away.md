@@ -10,6 +10,8 @@
 
 A subscriber that needs them meanwhile still gets a gap, and no rule avoids that. If it waits and the keeper never returns, it also loses what the others let go in that time. If it goes on and the keeper returns, it has lost these. Nobody can know which it will be.
 
+It takes unequal disks, so `status` warns of a keeper that has a quarter less room than a peer. The keeper gives the names and not its room, which changes all the time and would make every status news.
+
 **Tests.** `what_one_keeper_alone_has_room_for_outlasts_its_long_absence`, which was an expected failure, and `due_batches_that_one_keeper_alone_has_room_for_…` in `sim/tests/mesh/keeping.rs`.
 
 **Cost.** One more list in heads and gossip, while a keeper is away.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a read takes three more tries of each bad block, and drops the file from the cache. A sector that would have recovered later counts as damaged until it is read again.
 
-**What is left,** as a tester (a model) found. If a whole short segment is unreadable, no block beside it shows that the disk works. The keeper stays out, and an order gives up all that only it holds, with a warning. Another file could be the witness, which we have not tried. It has no expected failure.
+**A whole file that cannot be read,** as a tester (a model) found, has no block beside it to show that the disk works. The keeper stayed out, and an order gave up all that only it held: 0 of 200 batches came, against 177 once the file was moved away. We considered another file as the witness, but a wrong owner or mode fails just one file too, and a minute's work mends that. So the keeper now names the file in its status, and passes for one that is still loading, for which an order is refused. `a_keeper_names_a_file_that_it_cannot_read_…` is the test.
+
+A file that holds only due batches does not stop a start. The keeper tries it for a minute, during which orders are refused too. It then does without that file alone, and copies its batches from peers.

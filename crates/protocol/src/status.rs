@@ -157,6 +157,12 @@ pub struct Log {
     /// A keeper's own disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
+    /// The file that a keeper cannot read, and why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreadable: Option<String>,
+    /// The peers that have far more room for the log than a keeper itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roomier: Vec<String>,
     /// The keepers that have yet to copy batches past the retention time, each with the peers that hold all of those.
     /// A keeper speaks only for itself.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -177,7 +183,7 @@ pub struct Seats {
 
 impl Log {
     pub(crate) fn new(
-        LogStatus { era, charter, runs, read_only, disk, copying, committed_version }: &LogStatus,
+        LogStatus { era, charter, runs, read_only, disk, unreadable, roomier, copying, committed_version }: &LogStatus,
         mesh: &Mesh,
     ) -> Self {
         let names = |nodes: &[NodeId]| nodes.iter().map(|&node| mesh.node_name(node)).collect();
@@ -191,6 +197,8 @@ impl Log {
             seats: seats.collect(),
             read_only: names(read_only),
             disk: *disk,
+            unreadable: unreadable.clone(),
+            roomier: names(roomier),
             copying: copying.iter().map(|(&node, peers)| (mesh.node_name(node), names(peers))).collect(),
             committed_version: *committed_version,
             runs: runs.iter().map(|(&node, &run)| (mesh.node_name(node), run)).collect(),

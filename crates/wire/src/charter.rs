@@ -219,6 +219,12 @@ pub struct LogStatus {
     /// A keeper's own disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
+    /// The file that a keeper cannot read, and why. It is given from format 7.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreadable: Option<String>,
+    /// The peers that have far more room for the log than a keeper itself. They are given from format 7.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub roomier: Vec<NodeId>,
     /// The keepers that have yet to copy batches past the retention time, each with the peers that hold all of those.
     /// A keeper speaks only for itself.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -232,11 +238,11 @@ pub struct LogStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskStatus {
-    /// The keeper is reading it, and cannot say yet.
+    /// The keeper is reading it or cannot, so it may hold anything.
     Loading,
     /// It is the one that the latest charter in its log seats.
     Seated,
-    /// It is empty, damaged, unreadable or without a seat.
+    /// It is empty, damaged or without a seat.
     Unseated,
 }
 

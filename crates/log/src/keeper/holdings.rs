@@ -24,6 +24,8 @@ const ABSENCE: Duration = Duration::from_secs(10);
 /// about the same. Equal disks show rooms that differ a little.
 const WAITING_MARGIN: u64 = 2;
 const EXPIRY_MARGIN: u64 = 16;
+/// Operators are warned of a keeper whose room falls short of a peer's by more than one part in this many.
+const WARNING_MARGIN: u64 = 4;
 
 /// What each keeper holds, as far as this one knows.
 pub struct Stock {
@@ -133,6 +135,21 @@ impl Replica {
 
     pub fn heard_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(move |(_, peer)| now.since(peer.heard) < SILENCE).map(|(&node, _)| node)
+    }
+
+    /// The peers that have far more room. Due batches that only they hold are out of reach while they are away.
+    pub fn roomier(&self, group: &Group, now: Time) -> Vec<NodeId> {
+        let Some(own) = self.stock.own.as_ref().filter(|_| self.is_wanted(group, now)) else {
+            return Vec::new();
+        };
+        let is_roomier = |&peer: &NodeId| {
+            self.is_active(peer, &self.peers[&peer], now)
+                && self
+                    .stock
+                    .holdings(peer)
+                    .is_some_and(|theirs| own.room < theirs.room - theirs.room / WARNING_MARGIN)
+        };
+        self.heard_peers(now).filter(is_roomier).collect()
     }
 
     /// Works out what it holds in a log of at most `room` bytes, and gives up what nobody does. It is called at each beat.

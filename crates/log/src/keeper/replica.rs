@@ -127,6 +127,12 @@ impl Replica {
         self.store.is_hung() || self.probe.is_unreadable()
     }
 
+    /// What keeps it from finding or serving flights that an order would then give up.
+    pub fn unreadable(&self) -> Option<String> {
+        let hides_salvage = self.store.salvaged().is_some() && self.cannot_serve();
+        self.store.refused().or(hides_salvage.then(|| "data/: reads fail or hang".into()))
+    }
+
     pub fn message(
         &mut self,
         from: NodeId,

@@ -224,11 +224,13 @@ impl Store {
             Ok(Outcome::Read(bytes)) => bytes,
             Err(cause) if !is_missing(&cause) && reindex.refusals < MOST_REFUSALS => {
                 (reindex.is_idle, reindex.refusals) = (true, reindex.refusals + 1);
+                reindex.refused = Some(format!("data/{}: {cause}", self.label.file(reindex.reading())));
                 self.reindex = Some(reindex);
                 return;
             }
             _ => Bytes::new(),
         };
+        reindex.refused = None;
         let next = reindex.advance(bytes, (self.label, (&self.lengths, &self.patches)), oldest, archive);
         let goes_on = next.map(|op| out.disk(token::REINDEX, op)).is_some();
         stranded.into_spans().for_each(|span| self.patches.add(span));

@@ -244,6 +244,12 @@ impl World {
         self.writer(host).map_or_else(|| self.keeper(host)?.extent(), Writer::extent)
     }
 
+    /// What a host's clock reads. Each run's starts at zero.
+    pub fn clock(&self, host: usize) -> Time {
+        let Host { started, fast_ppm, .. } = self.hosts[host];
+        Time(self.now.0.saturating_sub(started.0) * (1_000_000 + fast_ppm) / 1_000_000)
+    }
+
     pub fn alarmed(&self, host: usize, kind: &str) -> bool {
         self.alarms.iter().any(|alarm| alarm.0 == host && alarm.1 == kind)
     }
@@ -487,13 +493,10 @@ impl World {
 
     fn handle(&mut self, host: usize, input: Input) {
         let refused = matches!(&input, Input::Disk(_, request) if self.hosts[host].refuses(&request.op));
-        let Host { process: Some(process), name, node, mesh, disk, run, started, fast_ppm, .. } =
-            &mut self.hosts[host]
-        else {
+        let now = self.clock(host);
+        let Host { process: Some(process), name, node, mesh, disk, run, .. } = &mut self.hosts[host] else {
             return;
         };
-        // Each run's clock starts at zero.
-        let now = Time((self.now.0 - started.0) * (1_000_000 + *fast_ppm) / 1_000_000);
         let out = &mut Outbox { now, ..Outbox::new(Lane::Stream(STREAM)) };
         let (mut released, mut served) = (Vec::new(), None);
         match (process, input) {

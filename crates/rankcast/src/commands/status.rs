@@ -45,6 +45,10 @@ pub fn run(args: Args) -> Result<()> {
     list("Relays that refused errors above t", refusing(&status), limit);
     list("Bad links", bad_links(&status), limit);
     list("Nodes in trouble", troubled(&status), limit);
+    let cramped = cramped(&status);
+    if !cramped.is_empty() {
+        list("Unequal keepers' disks", cramped, limit);
+    }
     list("Alarms in the last 10 minutes", alarms(&status), limit);
     list("Receivers, worst first", receivers(&status), limit);
     Ok(())
@@ -107,6 +111,9 @@ fn troubled(status: &Status) -> Vec<String> {
         Some(ago) if node.unheard => Some(format!("not heard for {} s", ago / 1000)),
         _ if node.gap => node.loss(),
         _ if node.version != Some(status.version) => Some(format!("on topology version {}", node.version?)),
+        _ if node.log.as_ref().is_some_and(|log| log.unreadable.is_some()) => {
+            Some(format!("cannot read {}", node.log.as_ref()?.unreadable.as_ref()?))
+        }
         _ => match (node.role, worst(node)) {
             (Role::Keeper, State::Behind) => Some("catching up".into()),
             (Role::Keeper | Role::Source, State::Silent) => {
@@ -116,6 +123,18 @@ fn troubled(status: &Status) -> Vec<String> {
         },
     };
     status.nodes.iter().filter_map(|node| Some(format!("{}: {}", node.name, trouble(node)?))).collect()
+}
+
+fn cramped(status: &Status) -> Vec<String> {
+    let line = |node: &NodeStatus| {
+        let roomier = Some(&node.log.as_ref()?.roomier).filter(|peers| !peers.is_empty())?.join(" and ");
+        Some(format!(
+            "{} has far less room than {roomier}. Batches past retention_s that only the larger disks hold are out of \
+             reach while those are away. Give it a larger disk, or lower keep_mb",
+            node.name
+        ))
+    };
+    status.nodes.iter().filter_map(line).collect()
 }
 
 fn alarms(status: &Status) -> Vec<String> {
