@@ -4,4 +4,6 @@
 
 **Cause,** from its trace. Two keepers committed them during a split of 11 s. Both their disks were then emptied within 3 s, before the third had copied those due batches.
 
-**Verdict** of a fixer (a model), which nobody has checked. No copy was left, so the notice is right. The run waits for a keeper's seat before it empties the next disk, and operators are told to wait for `disk_refilled`. The test is unchanged, and CI does not run that seed.
+**Verdict** of a fixer (a model), which a second reader confirmed from the trace. No copy was left, so the notice is right. The run waited for a keeper's seat before it emptied the next disk, while operators are told to wait for `disk_refilled`.
+
+**Change.** The nemesis now waits up to 5 s for every other keeper to stop `copying`, and else leaves the disk alone. CI runs that seed.

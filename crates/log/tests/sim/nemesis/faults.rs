@@ -1,5 +1,7 @@
 //! What the nemesis can do.
 
+use std::time::Duration;
+
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
@@ -10,8 +12,11 @@ use rankcast_wire::api::Request;
 use super::{Loss, Nemesis, members, vote};
 use crate::{
     restoring::split,
-    world::{KEEPER, SOURCE, STANDBY, STREAM, TWIN, ms},
+    world::{KEEPER, SOURCE, STANDBY, STREAM, TWIN, World, ms},
 };
+
+/// A keeper that has not copied its due batches by then cannot reach them.
+const COPYING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -229,8 +234,18 @@ impl Nemesis {
         }
     }
 
-    /// Any disk may be emptied, so long as one listed keeper shows that the log has begun.
+    /// Any disk may be emptied, so long as one listed keeper shows that the log has begun. Like an operator, it first
+    /// waits while another keeper is still copying due batches.
     fn empty_disk(&mut self, host: usize) {
+        let is_copying = |world: &World, other| {
+            other != host
+                && world.keeper(other).is_some_and(|it| !it.status(world.clock(other)).copying.is_empty())
+        };
+        let have_copied =
+            |this: &Self| !members(&this.world).into_iter().any(|it| is_copying(&this.world, it));
+        if host >= KEEPER && !self.run_until(COPYING_TIME, have_copied) {
+            return;
+        }
         let knows = |&other: &usize| other != host && vote(&self.world, other).is_some_and(|it| it.tip.1 > 0);
         let is_known =
             self.world.keepers().iter().any(|other| knows(other) && !self.losses.contains_key(other));

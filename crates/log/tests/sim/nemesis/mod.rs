@@ -383,6 +383,12 @@ fn no_promise_breaks_with_due_batches_1() {
     run_seeds("15..30", run_with_due_batches);
 }
 
+/// A keeper has jumped to a peer's base, and the disks of both that hold the batches before it are due to be emptied.
+#[test]
+fn no_promise_breaks_if_disks_are_emptied_only_after_copying() {
+    run_seeds("7100104..7100105", run_with_due_batches);
+}
+
 /// A run with slow and full disks and orders that name spares, at format 6 or 7.
 fn run_with_bad_disks(seed: u64) {
     let format = if seed.is_multiple_of(3) { Format::Six } else { Format::Seven };
