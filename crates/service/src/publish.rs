@@ -137,11 +137,37 @@ async fn answer(
         let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering));
         (weight, async { Ok(outcome?.await) })
     });
-    let replies = bundled(in_order(outcomes, OFFERS_BYTES))
+    let mut taken = Taken(numbering.last);
+    let replies = bundled(in_order(outcomes, OFFERS_BYTES).map_ok(move |outcome| taken.judge(outcome)))
         .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
     let end =
         stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
     Ok(stream::iter([Ok(opened)]).chain(replies).chain(end).boxed())
+}
+
+/// The highest of a publisher's numbers that is committed, or may be.
+///
+/// Whoever turns an offer away knows only that this offer was not sent. A publisher that heard so of a number that is
+/// taken would send the command anew.
+struct Taken(u64);
+
+impl Taken {
+    /// What the publisher may be told. It takes a call's outcomes in order.
+    fn judge(&mut self, proto::Outcome { request, kind }: proto::Outcome) -> proto::Outcome {
+        let kind = match kind {
+            Some(outcome::Kind::NotSent(outcome::NotSent { reason, retry }))
+                if (1..=self.0).contains(&request) =>
+            {
+                Some(outcome::Kind::Unknown(outcome::Unknown { reason, unchecked: false, refused: !retry }))
+            }
+            Some(outcome::Kind::NotSent(_)) => kind,
+            _ => {
+                self.0 = self.0.max(request);
+                kind
+            }
+        };
+        proto::Outcome { request, kind }
+    }
 }
 
 /// Checks that the payloads are all that their publisher has committed.
@@ -318,12 +344,15 @@ fn to_proto(request: u64, outcome: Outcome) -> proto::Outcome {
     let kind = match outcome {
         Outcome::Committed(seq) => outcome::Kind::Committed(outcome::Committed { seq }),
         Outcome::NotSent { reason, retry } => outcome::Kind::NotSent(outcome::NotSent { reason, retry }),
-        Outcome::Unknown { reason } => outcome::Kind::Unknown(outcome::Unknown { reason, unchecked: false }),
+        Outcome::Unknown { reason } => {
+            outcome::Kind::Unknown(outcome::Unknown { reason, ..Default::default() })
+        }
         Outcome::Unchecked => outcome::Kind::Unknown(outcome::Unknown {
             reason: format!(
                 "a request {request} is committed, from too long ago to tell whether it had these bytes"
             ),
             unchecked: true,
+            refused: false,
         }),
     };
     proto::Outcome { request, kind: Some(kind) }

@@ -355,8 +355,11 @@ impl Driver {
         let Some(last) = last else { return Ok(()) };
         call.offer(last);
         call.send();
-        match self.outcome(call).await?.into() {
+        let outcome = self.outcome(call).await?;
+        let is_refused = unknown(&outcome).is_some_and(|it| it.refused);
+        match outcome.into() {
             Outcome::Committed(_) => Ok(()),
+            _ if is_refused => Err(self.shared_id()),
             Outcome::NotSent { retry: false, .. } => Err(self.shared_id()),
             Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
         }
@@ -386,13 +389,15 @@ impl Driver {
     fn settle(&mut self, outcome: proto::Outcome) -> Result<(), Error> {
         let oldest = self.offered.front_mut().filter(|oldest| oldest.offer.request == outcome.request);
         let oldest = oldest.ok_or_else(|| Error::unexpected("an outcome out of order"))?;
-        let is_final = matches!(&outcome.kind, Some(outcome::Kind::Unknown(unknown)) if unknown.unchecked);
+        let (is_unchecked, is_refused) =
+            unknown(&outcome).map_or((false, false), |it| (it.unchecked, it.refused));
         let result = match outcome.into() {
             Outcome::Committed(seq) => {
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
                 Ok(Committed { seq })
             }
-            Outcome::Unknown { reason } if is_final => Err(Error::Unknown(reason)),
+            Outcome::Unknown { reason } if is_unchecked => Err(Error::Unknown(reason)),
+            Outcome::Unknown { reason } if is_refused => return Err(Error::Refused(reason)),
             Outcome::NotSent { reason, retry } => {
                 oldest.in_doubt -= 1;
                 return Err(if retry { Error::Unavailable(reason) } else { Error::Refused(reason) });
@@ -407,5 +412,12 @@ impl Driver {
         self.countdown.restart();
         self.sources.served();
         Ok(())
+    }
+}
+
+fn unknown(outcome: &proto::Outcome) -> Option<&outcome::Unknown> {
+    match &outcome.kind {
+        Some(outcome::Kind::Unknown(unknown)) => Some(unknown),
+        _ => None,
     }
 }

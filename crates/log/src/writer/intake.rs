@@ -242,8 +242,9 @@ impl Intake {
                 let too_large = || Some((not_sent(admission.refusal(batch.bytes(), now)?, true), 0));
                 let difference = |logged, terms: RequestTerms| match batch.has_fingerprint(logged, &self.keys)
                 {
-                    true if terms.allow(batch.info().valid_for_ms, &to) => None,
-                    true => Some("other addressees or another `valid_for`"),
+                    // A retry may have less validity left. The batch keeps what it was committed with.
+                    true if terms.allow_names(&to) => None,
+                    true => Some("other addressees"),
                     false => Some("other bytes"),
                 };
                 match objection(register, &receipt, difference, resumes, oldest)

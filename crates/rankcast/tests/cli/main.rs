@@ -33,6 +33,7 @@ mod repeats;
 mod replies;
 mod reshaping;
 mod retiring;
+mod retries;
 mod reused_names;
 mod revoking;
 mod rings;

@@ -160,14 +160,16 @@ fn a_group_is_looked_up_as_a_batch_gets_its_number_however_long_it_has_queued() 
 }
 
 #[test]
-fn a_repeat_is_committed_only_with_the_same_names_and_validity_at_any_writer() {
+fn a_repeat_is_committed_only_with_the_same_names_at_any_writer() {
     for format in [Format::Six, Format::Seven] {
         let mut grid = Grid::new(with_east(sample(format), "x").mesh());
         let check = |grid: &mut Grid, source, request| {
             assert!(grid.is_committed(source, request, &["east", "y"], Some(900)));
-            assert!(grid.is_committed(source, request, &["Y", "east"], Some(900)));
-            for (to, valid_for_ms) in [(&["y"][..], Some(900)), (&[], Some(900)), (&["east", "y"], None)] {
-                assert!(!grid.is_committed(source, request, to, valid_for_ms));
+            for valid_for_ms in [Some(900), Some(400), None] {
+                assert!(grid.is_committed(source, request, &["Y", "east"], valid_for_ms));
+            }
+            for to in [&["y"][..], &[]] {
+                assert!(!grid.is_committed(source, request, to, Some(900)));
             }
         };
         [1, 2, 1].into_iter().for_each(|request| check(&mut grid, "s", request));

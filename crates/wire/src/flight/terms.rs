@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Addressees, addressees::names_digest};
 
 /// A digest of a request's `valid_for`, and of the names of its addressees: enough to notice a publisher's mistake. A
-/// repeat has the same, even if a group has changed since.
+/// repeat has the same names, even if a group has changed since. Its `valid_for` is stored, and may differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestTerms {
     valid_for: u32,
@@ -26,11 +26,6 @@ impl RequestTerms {
     pub fn signed(valid_for_ms: Option<u32>, to: &Addressees) -> Self {
         let to = if to.is_everyone() { NONE } else { to.names().map_or(UNNAMED, of_names) };
         Self { valid_for: of_validity(valid_for_ms), to }
-    }
-
-    /// Whether a request that was logged with them may be the one that is offered now.
-    pub fn allow(self, valid_for_ms: Option<u32>, to: &[String]) -> bool {
-        (self == Self::UNKNOWN || self.valid_for == of_validity(valid_for_ms)) && self.allow_names(to)
     }
 
     /// Whether a request that was logged with them may have had these addressees.
