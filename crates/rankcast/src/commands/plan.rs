@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::{print, println};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rankcast_plan::report::{Report, Shortfall};
 
 use crate::operator::Desk;
@@ -34,5 +34,11 @@ pub fn run(args: Args) -> Result<()> {
             cut.join(", ")
         );
     }
+    // A plan may reach everybody, and need more of a link than there is.
+    ensure!(
+        report.headroom.is_none_or(|headroom| headroom >= 1.0),
+        "the declared rates do not fit: widen {}, or lower the rates",
+        report.bottlenecks.join(", ")
+    );
     Ok(())
 }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_plan::report::{Cover, coverage};
+use rankcast_plan::report::{Cover, coverage, coverage_and_overloads};
 use rankcast_topology::Topology;
 
-/// One line for each group of receivers that `new` cannot serve, or that lose the N-1 they had in `old`.
+/// One line for each group of receivers that `new` cannot serve, or that lose the N-1 they had in `old`, and for each
+/// stream that overloads links.
 pub fn shortfalls(old: Option<&Topology>, new: &Topology) -> Vec<String> {
     let mut before = BTreeMap::new();
-    let after = std::thread::scope(|scope| {
+    let (after, overloads) = std::thread::scope(|scope| {
         scope.spawn(|| before = old.map(coverage).unwrap_or_default());
-        coverage(new)
+        coverage_and_overloads(new)
     });
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for ((stream, receiver), cover) in after {
@@ -38,5 +39,9 @@ pub fn shortfalls(old: Option<&Topology>, new: &Topology) -> Vec<String> {
             causes.join(", ")
         )
     };
-    groups.into_iter().map(line).collect()
+    let overload = |(stream, links): (_, Vec<_>)| {
+        let links = Vec::from_iter(links.into_iter().map(|link| new.link_name(link))).join(", ");
+        format!("! stream {}: its declared rate does not fit on {links}", new.stream_name(stream))
+    };
+    groups.into_iter().map(line).chain(overloads.into_iter().map(overload)).collect()
 }

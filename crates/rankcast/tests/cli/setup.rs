@@ -298,6 +298,32 @@ fn plan_reports_the_highest_rate_and_names_the_cut_above_it() {
 }
 
 #[test]
+fn plan_fails_exactly_when_it_says_that_the_rates_do_not_fit() {
+    let grid = Grid::with_rate(100);
+    let draft = grid.read("topology.toml");
+    let mut verdicts = Vec::new();
+    for (node, batch_bytes) in [("receiver-1--", 200), ("receiver-1--", 1000), ("standby-1--relay", 1000)] {
+        let link = format!("name = \"{node}");
+        let narrow = draft.replace(&link, &format!("capacity_mbit = 0.5\n{link}"));
+        let narrow = narrow.replace("batch_bytes = 48000", &format!("batch_bytes = {batch_bytes}"));
+        for rate in (4..=64).step_by(3) {
+            grid.write("topology.toml", narrow.replace("rate = 100", &format!("rate = {rate}")));
+            let run = grid.run("plan --json", b"");
+            let report: serde_json::Value = serde_json::from_slice(&run.out).expect(&run.err);
+            let fits = report["headroom"].as_f64().is_none_or(|headroom| headroom >= 1.0);
+            assert_eq!(run.status.success(), fits, "{rate} a second over {node}: {}", run.err);
+            if node.starts_with("receiver") {
+                let review = grid.ok("topology check");
+                let warns = review.contains("cannot be served") || review.contains("does not fit");
+                assert_eq!(warns, !fits, "{rate} a second: {review}");
+            }
+            verdicts.push(fits);
+        }
+    }
+    assert!(verdicts.contains(&true) && verdicts.contains(&false));
+}
+
+#[test]
 fn the_doctor_finds_settings_that_the_node_would_not_start_with() {
     let grid = Grid::with_rate(1);
     let tls =
