@@ -98,7 +98,7 @@ impl Driver {
             self.least_seq = next;
         } else if self.least_seq < forgotten_below {
             return Err(Error::Refused(format!(
-                "the log has forgotten {id:?}, so a retry might be sent twice"
+                "the log has forgotten or lost what {id:?} last sent, so a retry might be sent twice"
             )));
         }
         if request > *self.highest.get_or_insert(request) {
@@ -305,6 +305,13 @@ impl Driver {
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
         while more || !self.offered.is_empty() {
+            // An offer at a former writer would be in doubt, which a log that has forgotten this id cannot settle.
+            if held > 0
+                && held == self.offered.len()
+                && let Some(moved) = self.lookout.writer_has_moved()
+            {
+                return Err(moved);
+            }
             let first_held = self.offered.len().saturating_sub(held);
             for pending in self.offered.range_mut(first_held..) {
                 call.offer(pending);

@@ -14,6 +14,9 @@ const RETRY: Duration = Duration::from_millis(500);
 /// For a node that refuses the call, as one of another stream or of release 0.4.0 does.
 const RETRY_REFUSED: Duration = Duration::from_secs(30);
 
+/// So many takeovers can wait for an idle publisher to look.
+const NEWS: usize = 64;
+
 /// A source's place in the publisher's list, and the term that it has begun.
 type News = (usize, proto::Term);
 
@@ -43,7 +46,7 @@ impl Lookout {
             && sources.len() > 1
             && !publisher.stream.is_empty()
         {
-            let ((tell, news), proto::Publisher { stream, id }) = (mpsc::channel(1), publisher.clone());
+            let ((tell, news), proto::Publisher { stream, id }) = (mpsc::channel(NEWS), publisher.clone());
             let request = proto::AwaitWriterRequest { stream, after: 0, id, ticket };
             let call = |(place, source): (_, &Endpoint)| {
                 wait_at(place, source.clone(), request.clone(), tell.clone())
@@ -66,16 +69,28 @@ impl Lookout {
     pub async fn later_writer(&mut self, opening: Option<usize>) -> Error {
         while self.writer.is_none() || self.writer == opening {
             let Some((_, news)) = &mut self.calls else { return std::future::pending().await };
-            let Some((place, term)) = news.recv().await else { return std::future::pending().await };
-            // If its own source writes anew, a program may have replaced it at a writer in between. It meets that one by
-            // taking the sources in turn.
-            let is_elsewhere =
-                |(home, deployment): &(usize, String)| *home != place && *deployment == term.deployment;
-            if term.epoch > self.epoch && self.home.as_ref().is_none_or(is_elsewhere) {
-                (self.epoch, self.writer) = (term.epoch, Some(place));
-            }
+            let Some(news) = news.recv().await else { return std::future::pending().await };
+            self.hear(news);
         }
-        Error::Unavailable("the stream has a new writer".into())
+        moved()
+    }
+
+    /// The same, from the news that has come already.
+    pub fn writer_has_moved(&mut self) -> Option<Error> {
+        while let Some(news) = self.calls.as_mut().and_then(|(_, news)| news.try_recv().ok()) {
+            self.hear(news);
+        }
+        self.writer.map(|_| moved())
+    }
+
+    fn hear(&mut self, (place, term): News) {
+        // If its own source writes anew, a program may have replaced it at a writer in between. It meets that one by
+        // taking the sources in turn.
+        let is_elsewhere =
+            |(home, deployment): &(usize, String)| *home != place && *deployment == term.deployment;
+        if term.epoch > self.epoch && self.home.as_ref().is_none_or(is_elsewhere) {
+            (self.epoch, self.writer) = (term.epoch, Some(place));
+        }
     }
 
     pub fn knows_writer(&self) -> bool {
@@ -86,6 +101,10 @@ impl Lookout {
     pub fn take_writer(&mut self) -> Option<usize> {
         self.writer.take()
     }
+}
+
+fn moved() -> Error {
+    Error::Unavailable("the stream has a new writer".into())
 }
 
 async fn wait_at(

@@ -515,6 +515,24 @@ async fn a_retry_is_not_sent_again_if_its_id_is_forgotten_after_its_call_opened(
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_publisher_that_the_log_has_forgotten_goes_on_after_a_takeover() {
+    for is_frozen in [false, true] {
+        let grid = Grid::running_with_manual_failover();
+        let idle = Publisher::temporary(grid.endpoints(["source-1", "standby-1"]));
+        let mut idle = idle.give_up_after(PATIENCE).open().await.unwrap();
+        commit(&mut idle).await;
+        displace_temporary_ids(&grid).await;
+        if is_frozen {
+            grid.node("source-1").signal(Signal::STOP);
+        }
+        grid.ok("takeover standby-1");
+        grid.pipe("publish standby-1 --timeout 50s", b"other");
+        let sent = idle.send("command".into(), None).await.unwrap().await.unwrap();
+        assert_eq!(sent.seq, Some(1027));
+    }
+}
+
 #[tokio::test]
 async fn a_job_does_not_resume_under_a_temporary_id_that_the_log_has_forgotten() {
     let grid = Grid::running();
