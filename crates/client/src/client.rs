@@ -115,6 +115,7 @@ impl Client {
         instance: u64,
         batches: impl Stream<Item = Bytes>,
         mut last_to: Vec<String>,
+        resend: bool,
     ) -> Result<(), Error> {
         let (requests, outgoing) = mpsc::channel(1);
         let give = async move {
@@ -129,6 +130,7 @@ impl Client {
                         payloads,
                         instance: Some(instance),
                         last_to: std::mem::take(&mut last_to),
+                        resend,
                     })
                     .await
                     .is_ok();

@@ -157,7 +157,8 @@ impl Deployment {
             let running = stream.keepers.iter().filter(|&keeper| !self.dead.contains(keeper));
             let runs = BTreeMap::from_iter(running.map(|keeper| (keeper.clone(), draft::ANY_RUN.into())));
             let is_enough = runs.len() > stream.keepers.len() / 2;
-            stream.order = is_enough.then_some(draft::Order { era: stream.era, writer: None, runs });
+            stream.order =
+                is_enough.then_some(draft::Order { era: stream.era, writer: None, runs, gives_up: false });
         }
         self.sign()?;
         let streams = self.mesh.streams.values().filter(|stream| stream.name == name);

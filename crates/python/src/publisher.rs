@@ -92,9 +92,11 @@ impl Publisher {
         py: Python<'_>,
         batches: Vec<PyBackedBytes>,
         to: Option<Vec<String>>,
+        resend: bool,
     ) -> PyResult<Wait> {
         let batches = tokio_stream::iter(batches.into_iter().map(|batch| Bytes::copy_from_slice(&batch)));
-        let state = lock(&self.0.state);
+        let mut state = lock(&self.0.state);
+        state.publisher.iter_mut().for_each(|publisher| publisher.set_resend(resend));
         match (&state.publisher, to) {
             (Some(publisher), Some(to)) => Wait::new(publisher.skip_sent_to(to, batches)),
             (Some(publisher), None) => Wait::new(publisher.skip_sent(batches)),

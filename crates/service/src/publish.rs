@@ -181,6 +181,7 @@ pub async fn check_sent(
     let publisher =
         Publisher::new(node, request.as_mut().and_then(|it| it.publisher.take()).unwrap_or_default())?;
     let own = request.as_ref().and_then(|it| it.instance);
+    let resend = request.as_ref().is_some_and(|it| it.resend);
     let last_to = request.as_mut().map(|it| std::mem::take(&mut it.last_to)).unwrap_or_default();
     let was_sealed = node.mesh().sealed_since(publisher.stream) > 0;
     let keys = if was_sealed { publisher.numbering().await?.digest_keys } else { Default::default() };
@@ -203,7 +204,15 @@ pub async fn check_sent(
         ));
     }
     sessions.end_for_question(&publisher.id, own, asker).await;
-    let Numbering { last, digest: committed, digest_keys, last_terms, .. } = publisher.numbering().await?;
+    let Numbering { last, digest: committed, digest_keys, last_terms, may_be_lost, .. } =
+        publisher.numbering().await?;
+    if may_be_lost && !resend {
+        return Err(Status::failed_precondition(format!(
+            "the log has {last} batches of {:?}, and its restart may have given up later ones that were delivered. To send \
+             the rest all the same, add `--resend`, or `resend` in a program",
+            publisher.id
+        )));
+    }
     let problem = match committed {
         _ if count != last => format!("and {count} were given as those"),
         _ if !last_to.is_empty() && !last_terms.allow_names(&last_to) => "the last with other addressees".into(),
@@ -327,8 +336,8 @@ impl Publisher {
     }
 }
 
-fn last_request(Numbering { last, next, forgotten_below, .. }: Numbering) -> proto::LastRequest {
-    proto::LastRequest { request: last, next, forgotten_below, addresses: true }
+fn last_request(Numbering { last, next, forgotten_below, may_be_lost, .. }: Numbering) -> proto::LastRequest {
+    proto::LastRequest { request: last, next, forgotten_below, addresses: true, may_be_lost }
 }
 
 fn check(request: u64, size: usize) -> Result<(), Outcome> {

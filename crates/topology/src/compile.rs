@@ -157,6 +157,12 @@ impl Draft {
             crate::rewiring::inherit(&mut topology, previous);
             topology.record_moves(previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
+            let gives_up = streams.entries(
+                &self.streams,
+                |id| StreamId(id as u8),
+                |it| Ok(it.order.as_ref().is_some_and(|order| order.gives_up)),
+            )?;
+            topology.record_lossy_eras(previous, |id| gives_up[&id]);
             topology.additions.handovers.clone_from(&previous.additions.handovers);
         }
         lineage::record(&mut topology, previous, &revoked);

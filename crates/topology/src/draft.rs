@@ -93,6 +93,9 @@ pub struct Order {
     pub writer: Option<String>,
     /// The keepers that begin the era, each with its run's id in hex, or [`ANY_RUN`].
     pub runs: BTreeMap<String, String>,
+    /// Whether it may give up acknowledged batches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gives_up: bool,
 }
 
 /// Stands for whichever run of a keeper answers.

@@ -61,6 +61,22 @@ impl Topology {
         self.extensions.era_offsets = offsets;
     }
 
+    /// The last era of a stream that may have begun without some acknowledged batches. Below format 7 none is noted.
+    pub fn lossy_era(&self, id: StreamId) -> Option<u16> {
+        self.extensions.lossy_eras.get(&id).copied()
+    }
+
+    /// Carries each [`Self::lossy_era`] on from `previous`. A new era is one unless its order says that it gives nothing up.
+    pub(crate) fn record_lossy_eras(&mut self, previous: &Self, gives_up: impl Fn(StreamId) -> bool) {
+        let of = |(&id, stream): (&StreamId, &crate::Stream)| {
+            let is_new = previous.streams.get(&id)?.era < stream.era;
+            let is_lossy = is_new && (self.order(id).is_none() || gives_up(id));
+            Some((id, if is_lossy { stream.era } else { previous.lossy_era(id)? }))
+        };
+        let streams = self.streams.iter().filter(|_| self.format >= Format::Seven);
+        self.extensions.lossy_eras = streams.filter_map(of).collect();
+    }
+
     /// How far into an era a stream's numbers begin, if not at its start. After a merge there may be one for each side.
     pub fn era_offsets(&self, id: StreamId, era: u16) -> impl Iterator<Item = u64> {
         self.extensions.era_offsets.range((id, era, 0)..=(id, era, u64::MAX)).map(|&(.., offset)| offset)
@@ -104,6 +120,10 @@ impl Topology {
         let era = other.streams[&namesake].era.saturating_add(is_passed.into());
         let theirs = other.extensions.era_offsets.iter().filter(|it| it.0 == id && namesake == id);
         self.extensions.era_offsets.extend(theirs);
+        // The side whose era ends here may have gone on committing.
+        let (own, is_level) = (self.streams[&id].era, !is_passed && era == self.streams[&id].era);
+        let lossy = if is_level { self.lossy_era(id).max(other.lossy_era(id)) } else { Some(era.max(own)) };
+        self.extensions.lossy_eras.extend(lossy.map(|era| (id, era)));
         if era <= self.streams[&id].era {
             return;
         }

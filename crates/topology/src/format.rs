@@ -95,6 +95,9 @@ pub struct Extensions {
     /// See [`Topology::era_offsets`](crate::Topology::era_offsets).
     #[serde(skip_serializing_if = "is_default")]
     pub era_offsets: BTreeSet<(StreamId, u16, u64)>,
+    /// From format 7: see [`Topology::lossy_era`](crate::Topology::lossy_era).
+    #[serde(skip_serializing_if = "is_default")]
+    pub lossy_eras: BTreeMap<StreamId, u16>,
 }
 
 /// Who replaces a stream's writer when that has failed.

@@ -10,7 +10,7 @@ fn sample() -> Sample {
 
 fn ordering(era: u16, runs: &[(&str, &str)]) -> Sample {
     let (mut sample, runs) = (sample(), runs.iter().map(|&(name, run)| (name.into(), run.into())).collect());
-    sample.draft.streams[0].order = Some(Order { era, writer: Some("t".into()), runs });
+    sample.draft.streams[0].order = Some(Order { era, writer: Some("t".into()), runs, gives_up: false });
     sample
 }
 

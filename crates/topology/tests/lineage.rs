@@ -280,7 +280,7 @@ fn two_orders_for_one_era_are_a_fork_that_stops_both_writers_and_whose_merge_lea
         let mut ordered = sample();
         let stream = &mut ordered.draft.streams[0];
         let runs = stream.keepers.iter().map(|keeper| (keeper.clone(), run.into())).collect();
-        (stream.era, stream.order) = (9, Some(Order { era: 9, writer: None, runs }));
+        (stream.era, stream.order) = (9, Some(Order { era: 9, writer: None, runs, gives_up: false }));
         ordered.after(&first)
     });
     assert!(sample().after(&one).descends_from(&other).unwrap_err().contains("numbers again"));

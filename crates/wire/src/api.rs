@@ -100,6 +100,8 @@ pub struct Numbering {
     pub next: Seq,
     /// `last` may leave out requests that got a lower number in the stream than this.
     pub forgotten_below: Seq,
+    /// A restart of the log may have given up requests after `last` that were committed.
+    pub may_be_lost: bool,
     /// The term of the writer that says so.
     pub term: Term,
 }

@@ -57,16 +57,18 @@ class Publisher:
         return self._publisher.last_request
 
     def skip_sent(
-        self, batches: Sequence[bytes], *, to: str | Iterable[str] | None = None
+        self, batches: Sequence[bytes], *, to: str | Iterable[str] | None = None, resend: bool = False
     ) -> Sequence[bytes]:
         """The batches after those that this id has committed, which a restarted program has yet to send.
 
         It raises `Refused` unless `batches` start with exactly those. Call it before any `send`. Given `to`,
         it also raises unless the last of those was sent to these names, or for "all" to everyone.
+        If a restart of the log may have given up later batches of this id, it raises unless `resend` is set,
+        since receivers may have had those.
         """
         self._owner.check_threads()
         sent = self.last_request
-        wait(self._publisher.skip_sent, batches[:sent], None if to is None else names(to))
+        wait(self._publisher.skip_sent, batches[:sent], None if to is None else names(to), resend)
         return batches[sent:]
 
     def send(

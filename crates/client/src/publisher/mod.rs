@@ -82,6 +82,7 @@ impl PublisherBuilder {
         let call = driver.open().await?;
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
         let forgotten_below = if self.is_new { 0 } else { call.opened.forgotten_below };
+        let may_be_lost = call.opened.may_be_lost && !self.is_new;
         let (name, instance, addresses) = (driver.publisher.clone(), driver.instance, call.opened.addresses);
         let window = Window {
             room: Arc::new(Semaphore::new(self.window.unwrap_or(OFFERS_BYTES))),
@@ -96,6 +97,8 @@ impl PublisherBuilder {
             window,
             last_request,
             forgotten_below,
+            may_be_lost,
+            resend: false,
             ended,
             source,
             name,
@@ -118,6 +121,8 @@ pub struct Publisher {
     last_request: u64,
     /// When it opened, `last_request` may have left out batches with lower numbers in the stream.
     forgotten_below: u64,
+    may_be_lost: bool,
+    resend: bool,
     /// Why the driver stopped.
     ended: Arc<OnceLock<String>>,
     /// Where it opened, and as whom.
@@ -179,8 +184,21 @@ impl Publisher {
         PublisherBuilder { is_new: true, ..Self::builder(id, sources) }
     }
 
+    /// Whether, when it opened, a restart of the log may have given up batches that this id had committed after
+    /// [`last_request`](Self::last_request). Receivers may have had those.
+    pub fn may_be_lost(&self) -> bool {
+        self.may_be_lost
+    }
+
+    /// Lets [`skip_sent`](Self::skip_sent) pass though batches [may be lost](Self::may_be_lost).
+    // Off by default, as the job then sends those a second time. Turn it on where that does no harm. See journal/giving-up.md.
+    pub fn set_resend(&mut self, resend: bool) {
+        self.resend = resend;
+    }
+
     /// Takes from the start of `batches` those that this id has committed, so that a restarted program
-    /// can send the rest. It fails unless they are exactly those. Call it before any `send`.
+    /// can send the rest. It fails unless they are exactly those, or if more [may be lost](Self::may_be_lost).
+    /// Call it before any `send`.
     pub fn skip_sent<S: Stream<Item = Bytes>>(
         &self,
         batches: S,
@@ -204,15 +222,16 @@ impl Publisher {
     ) -> impl Future<Output = Result<(), Error>> + use<S> {
         let remembered = check_not_forgotten(self.id(), self.forgotten_below);
         let (source, name) = (self.source.clone(), self.name.clone());
-        let (instance, count) = (self.instance, self.last_request);
+        let (instance, count, resend) = (self.instance, self.last_request, self.resend);
+        let is_new = count == 0 && !self.may_be_lost;
         async move {
             remembered?;
-            if count == 0 {
+            if is_new {
                 return Ok(());
             }
             Client::connect(&source)
                 .await?
-                .check_sent(name, instance, batches.take(count as usize), last_to)
+                .check_sent(name, instance, batches.take(count as usize), last_to, resend)
                 .await
         }
     }

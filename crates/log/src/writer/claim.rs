@@ -438,6 +438,7 @@ impl Writer {
             Register::new(ledger, receipts, is_restarted, self.succession.epoch),
         );
         register.incomplete_below = incomplete_below;
+        register.gaps = super::register::Gaps::of(&self.group.mesh, self.group.id);
         self.role = Role::Leading(Box::new(Lead {
             pipeline,
             seating: Seating::default(),

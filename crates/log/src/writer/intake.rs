@@ -380,7 +380,8 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch, keys: &StreamKe
         last_terms: ledger.publishers.get(publisher).map(|known| known.terms).unwrap_or_default(),
         digest_keys: std::array::from_fn(|at| keys.fingerprints.get(at).copied()),
         next: ledger.next,
-        forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),
+        forgotten_below: register.forgotten_below(publisher),
+        may_be_lost: register.may_be_lost(publisher),
         term: Term { epoch, succeeded: register.succeeded },
     })
 }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rankcast_wire::{Epoch, RequestTerms, Seq};
+use rankcast_topology::{StreamId, Topology};
+use rankcast_wire::{Epoch, RequestTerms, Seq, era_start};
 
 use crate::{
     ledger::{Ledger, Receipt},
@@ -31,11 +32,31 @@ pub enum Standing {
     Forgotten,
 }
 
+/// The numbers below which the log may lack batches that were committed. Each is 0 if it lacks none.
+#[derive(Clone, Copy, Default)]
+pub struct Gaps {
+    /// Those were given up by an order.
+    lost_below: Seq,
+    /// Those belonged to a deleted stream, which may have had this one's name.
+    begins_at: Seq,
+}
+
+impl Gaps {
+    pub fn of(topology: &Topology, stream: StreamId) -> Self {
+        let start = |era: Option<u16>| era.filter(|&era| era > 0).map_or(0, era_start);
+        Self {
+            lost_below: start(topology.lossy_era(stream)),
+            begins_at: start(Some(topology.first_era(stream))),
+        }
+    }
+}
+
 /// The ledger, and receipts for the latest batches.
 pub struct Register {
     pub ledger: Ledger,
     /// The log has been restarted, or may have taken the place of a stream that was deleted or renamed.
     pub is_restarted: bool,
+    pub gaps: Gaps,
     /// See [`rankcast_wire::api::Term::succeeded`].
     pub succeeded: Epoch,
     /// The receipts below this number have yet to come from a keeper.
@@ -63,6 +84,7 @@ impl Register {
         let mut register = Self {
             ledger,
             is_restarted,
+            gaps: Gaps::default(),
             succeeded,
             incomplete_below: None,
             receipts: BTreeMap::new(),
@@ -128,6 +150,24 @@ impl Register {
     /// A publisher's last request, or 0.
     pub fn last(&self, publisher: &str) -> u64 {
         self.ledger.publishers.get(publisher).map_or(0, |known| known.last)
+    }
+
+    /// `end`, if the log has passed it and has nothing of this publisher's from there on, and else 0.
+    fn silent_since(&self, publisher: &str, end: Seq) -> Seq {
+        let has_gone_on = self.ledger.publishers.get(publisher).is_some_and(|known| known.seq >= end);
+        if has_gone_on || self.ledger.next < end { 0 } else { end }
+    }
+
+    /// See [`rankcast_wire::api::Numbering::forgotten_below`].
+    pub fn forgotten_below(&self, publisher: &str) -> Seq {
+        let displaced = self.ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq);
+        let ends = [self.gaps.lost_below, self.gaps.begins_at];
+        ends.into_iter().map(|end| self.silent_since(publisher, end)).fold(displaced, Seq::max)
+    }
+
+    /// See [`rankcast_wire::api::Numbering::may_be_lost`].
+    pub fn may_be_lost(&self, publisher: &str) -> bool {
+        self.silent_since(publisher, self.gaps.lost_below) > 0
     }
 
     pub fn standing(&self, publisher: &str, request: u64) -> Standing {

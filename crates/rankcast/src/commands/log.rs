@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         let absent = || format!("{file} has no stream named {stream:?}");
         ensure!(edited.streams.contains_key(&id), absent());
 
-        let mut order = Order { era: 0, writer, runs: Default::default() };
+        let mut order = Order { era: 0, writer, runs: Default::default(), gives_up: false };
         let survey = session.survey(id).await?;
         let writer = order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?;
         order.runs = survey.founders(&in_force, &edited, id, &writer)?;
@@ -124,7 +124,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// An order as `topology.toml` has it, if it names anybody.
-fn inline(Order { era, writer, runs }: &Order) -> Option<Value> {
+fn inline(Order { era, writer, runs, .. }: &Order) -> Option<Value> {
     let runs = InlineTable::from_iter(runs.iter().map(|(keeper, run)| (keeper, run.as_str())));
     let fields =
         [("era", Value::from(i64::from(*era))), ("writer", writer.as_ref()?.into()), ("runs", runs.into())];

@@ -69,6 +69,12 @@ pub struct Args {
     // journal/ages.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
+    /// Count what already lies in a pipe or socket as written just now, and not as old as it could be
+    // On, a command from a long-running parent's socket or an old named pipe is not stale. Off by default, as one that
+    // has waited there would pass for fresh. Turn it on where the caller writes the input as it starts this command.
+    // See journal/bugs/clients-nodejs-command-is-stale.md.
+    #[arg(long)]
+    fresh_input: bool,
     /// The publisher's lasting id. One program at a time may use it [default: a new one for this run]
     // On, an interrupted job can be resumed. Off by default, as runs that share an id end each other. Turn it
     // on for a job that may need `--resume`. See journal/resuming.md.
@@ -79,6 +85,11 @@ pub struct Args {
     // be refused. Turn it on to finish a job that was interrupted. See journal/resuming.md.
     #[arg(long, requires = "id")]
     resume: bool,
+    /// Resume though a restart of the log may have given up this id's last batches, which are then sent again
+    // Off by default, as receivers may have had those. Turn it on where a repeat does no harm, or the id is new. See
+    // journal/giving-up.md.
+    #[arg(long, requires = "resume")]
+    resend: bool,
     #[command(flatten)]
     wait: WaitArgs,
     /// Give up after this long without a source that serves, or without a batch's confirmation
@@ -175,8 +186,9 @@ async fn open(
         None => Publisher::temporary(sources.clone()),
     };
     let publisher = publisher.stream(args.stream.clone().unwrap_or_default());
-    let publisher = publisher.give_up_after(args.timeout).open().await?;
+    let mut publisher = publisher.give_up_after(args.timeout).open().await?;
     if args.resume {
+        publisher.set_resend(args.resend);
         skip_sent(args, &publisher, input).await?;
     }
     let confirming =
@@ -194,10 +206,10 @@ async fn open(
 /// where that can be known without reading far.
 fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
     let (format, size, valid_for) = (args.format, args.size as usize, args.valid_for);
-    let began = clock::now();
+    let (began, is_fresh) = (clock::now(), args.fresh_input);
     let open = move |file: &Path, watched: Option<Input>| -> Result<_> {
         let name = name(file);
-        let input = watched.map_or_else(|| watch(file, began), Ok)?;
+        let input = watched.map_or_else(|| watch(file, began, is_fresh), Ok)?;
         let mut batches = Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size);
         let (mut narrow, mut unwarned) = (file == Path::new("-"), valid_for);
         Ok(std::iter::from_fn(move || {
@@ -210,7 +222,8 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
             let made = batches.input().get_ref().written(batches.input().buffer().len());
             if unwarned.take_if(|valid_for| made + *valid_for < began).is_some() {
                 eprintln!(
-                    "warning: what lay in {name} at the start may be older than --valid-for, so it is sent as stale"
+                    "warning: what lay in {name} at the start may be older than --valid-for, so it is sent as stale. \
+                     If it was written just now, add --fresh-input"
                 );
             }
             Some(batch.map(|payload| Batch { payload, made }))
@@ -224,7 +237,7 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
         if file != Path::new("-") && (file.is_file() || file.is_dir() || !file.exists()) {
             open(&file, None)?.next().transpose()?;
         } else if inputs.iter().all(|(earlier, _)| *earlier != file) {
-            watched = Some(watch(&file, began)?);
+            watched = Some(watch(&file, began, is_fresh)?);
         }
         inputs.push((file, watched));
     }
@@ -245,7 +258,7 @@ fn name(file: &Path) -> String {
 }
 
 /// Opens an input, without waiting for a named pipe's writer.
-fn watch(file: &Path, began: Duration) -> Result<Input> {
+fn watch(file: &Path, began: Duration, is_fresh: bool) -> Result<Input> {
     let open = || -> io::Result<_> {
         if file == Path::new("-") {
             return io::stdin().as_fd().try_clone_to_owned();
@@ -256,7 +269,9 @@ fn watch(file: &Path, began: Duration) -> Result<Input> {
         Ok(opened)
     };
     open()
-        .and_then(|opened| Input::new(opened.into(), began))
+        .and_then(|opened| {
+            if is_fresh { Input::fresh(opened.into(), began) } else { Input::new(opened.into(), began) }
+        })
         .with_context(|| format!("cannot read {}", name(file)))
 }
 

@@ -1,6 +1,11 @@
 //! Ages on real processes: through restarts of the whole log, and for batches that wait in a client.
 
-use std::time::{Duration, Instant};
+use std::{
+    io::Write,
+    net::Shutdown,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    time::{Duration, Instant},
+};
 
 use rankcast_client::{
     Batch, Kind, Publisher, Start, State, Subscriber,
@@ -88,4 +93,25 @@ async fn a_call_shows_no_clock_before_it_has_opened() {
     let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
     let mut replies = stub.publish(requests).await.unwrap().into_inner();
     assert_eq!(replies.message().await.unwrap(), Some(proto::PublishReply::default()));
+}
+
+/// This process is the socket's other end, as a Node.js parent is.
+#[tokio::test]
+async fn a_command_that_lay_in_a_socket_is_fresh_only_if_its_caller_says_so() {
+    const VALID_FOR: Duration = Duration::from_secs(10);
+    let (began, grid) = (Instant::now(), Grid::running());
+    grid.publish("first");
+    let mut subscriber = subscribe(&grid);
+    next_batch(&mut subscriber).await;
+    tokio::time::sleep(VALID_FOR.saturating_sub(began.elapsed()) + Duration::from_secs(1)).await;
+    for (flag, is_stale) in [("", true), (" --fresh-input", false)] {
+        let (input, mut parent) = UnixStream::pair().unwrap();
+        parent.write_all(b"open breaker 7").unwrap();
+        parent.shutdown(Shutdown::Write).unwrap();
+        let mut publish =
+            grid.command(&format!("publish source-1 --standby standby-1 --valid-for 10s{flag}"));
+        let run = publish.stdin(OwnedFd::from(input)).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&run.stderr).contains("add --fresh-input"), is_stale, "{run:?}");
+        assert_eq!(next_batch(&mut subscriber).await.stale, is_stale);
+    }
 }
