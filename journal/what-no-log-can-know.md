@@ -45,7 +45,7 @@ One more halt looks like the first, and is **not** impossible to end: a power cu
 A node now [notes the move](moved-keepers.md) before it saves the version.
 
 The first table's expected failures are the two `a_restored_keeper_stays_out_though_…` for its first row, two in `put_back.rs` for the second, `keepers_that_are_restored_across_a_split_…` for the third,
-and `an_order_beyond_a_split_gives_up_no_acknowledged_batch` for the fifth. In the fourth, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
+and none for the fifth, which [takes `--give-up`](giving-up.md). In the fourth, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
 
 ## Checked by a second reader (a model)
 
@@ -54,7 +54,7 @@ These too are arguments. Each row has an expected failure in `log/tests/sim`, un
 | what stays | what was tried against it |
 | --- | --- |
 | An order beyond a split gives up what the old side acknowledged | Its keepers still hold the batches when the sides meet. Under their old numbers they would come after later batches and against a signed notice. Under new ones they would run twice where the old side delivered them, and after the commands that replaced them. An old side that needs the far side's consent halts at every cut |
-| A request that was lost with most disks is sent again | Refusing every id's first offer after an order only moves the choice to a client that knows no more. Receivers could say what they had, but a dead one cannot |
+| A request that was lost with most disks is sent again | Refusing every id's first offer after an order only moves the choice to a client that knows no more. Receivers could say what they had, but a dead one cannot. **This argument [failed later](giving-up.md#not-sending-a-lost-request-again)** |
 | Restored disks use a number again, with no witness in reach | Skipping numbers after each power cut, as an order does, gives every subscriber a gap for each sound one. Keeping each epoch's end would let a restarted source stop for a late witness (`put_back.rs`), but only after the number was used, when that witness's receiver has already raised `log_diverged` |
 | A second keeper fails within 3 s, or one stays dead after a power cut | A mark of a clean stop is in any backup taken during one. The kernel's boot id shows that a machine did not restart, and not that its folder was left alone. The writer cannot vouch for a new run, which may have promised a twin under its old one |
 | A named keeper restarts before its era opens | Naming disks would let a backup from before the opening begin the era twice. The command sees the restart, and asks for another order |

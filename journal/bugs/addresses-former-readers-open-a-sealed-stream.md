@@ -20,3 +20,5 @@ Checked by a second reader (a model). A lease from a monitor would stop the writ
 
 **What the fix broke.** A tester (a model) found three things. A source halted for a fork in which its own side had added the stream to a receiver's `takes`. The topology now [records which side changed it](addresses-takes-beyond-a-fork.md).
 A new key of fingerprints after an abandoned version kept jobs from resuming, so only the payload key changes. And `apply` counted spares without seats towards a quorum.
+
+**Closed** by [saying when a change takes effect](../in-effect.md). `apply` now exits 3 wherever it has not seen that.

@@ -17,6 +17,8 @@ A writer could take back what it has not marked. That halves the window, and not
 
 **What the fix broke.** A tester (a model) found that one keeper beyond a fork halted the whole stream, as any keeper's word at first stopped every batch. `apply` also missed a receiver that was renamed as it changed groups, a new one that joined a group, and a source with another version of the same number. With `--all` it always failed through a monitor of 0.5.0.
 
-**Tests.** The last four, of which one is an expected failure, in `crates/sim/tests/mesh/addresses.rs`, and the last in `crates/rankcast/tests/cli/addresses.rs`.
+**Tests.** Those of changes of groups in `crates/sim/tests/mesh/addresses.rs`, and the last in `crates/rankcast/tests/cli/addresses.rs`.
 
 **Cost.** Batches for groups wait from when most keepers have such a version until the source has too, and across a fork between them until the merge. `apply` takes its whole `--wait` while a log is halted. Sources and keepers of 0.5.0 take no part.
+
+**Closed** by [saying when a change takes effect](../in-effect.md). `apply` now exits 3 wherever it has not seen that.

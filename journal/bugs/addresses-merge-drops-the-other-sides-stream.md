@@ -12,7 +12,7 @@
 
 **Cost.** A new sealed stream needs a key that was an operator's on its side, and is otherwise refused.
 
-**What stays.** If each side has added a stream, both have one id, which every stored header signs. Both start anew. `sign` now says that their batches are given up, and the runbook says to drain them first. That is an expected failure.
+**What stays.** If each side has added a stream, both have one id, which every stored header signs. Both start anew. `sign` and `apply` [refuse that](../giving-up.md) unless `--give-up` names them, and say to drain them first.
 Below format 6, a new stream's sources and keepers get new ids if the other side has added nodes too, and its log may then need a restart.
 
 **Tests.** `a_merge_from_either_side_keeps_a_stream_that_one_has_added` and the four after it, in `cli/slips.rs`. That one was seen to fail without the fix, and the two called `a_merge_that_keeps_…` without its mend.

@@ -6,8 +6,7 @@
 
 **Fix.** Revoking a source's key revokes the one before it. Their stored batches are signed anew, as for any revocation.
 
-`apply` now also says that a revocation leaves committed batches to be delivered, and asks about that in a question of its own. At a terminal, only `--deliver-revoked` or `log expire` spares that question.
-Without a terminal `--yes` still answers it, which is an expected failure. [Refusing was built, and lost](../revoking-in-a-script.md).
+A revocation leaves committed batches to be delivered, so `apply` [refuses it](../revoking-in-a-script.md) without `--deliver-revoked` or `log expire`.
 
 **Tests.** `revoking_a_sources_key_revokes_the_one_that_lay_beside_it` in `crates/topology/tests/lineage.rs`, and `crates/rankcast/tests/cli/revoking.rs`.
 

@@ -26,4 +26,6 @@ It read the code, and built none of these alternatives.
 | what | verdict |
 | --- | --- |
 | A fork has added over 33 to a group. | **The argument fails.** A receiver need not doubt ids that it does not know. It could wait for the version or rival that has them, as it waits for a sealed stream's key. That was [built, and undone](addresses-large-addition-beyond-a-fork.md). |
-| A removed reader reads a sealed stream whose writer is cut off with its keepers. | It holds. A log cannot tell a cut that hides a removal from any other, so it would have to halt at every cut from its operators. `a_removed_reader_cannot_read_what_a_log_seals_…`, in `crates/sim/tests/mesh/sealed.rs`, is its expected failure. |
+| A removed reader reads a sealed stream whose writer is cut off with its keepers. | It holds. A log cannot tell a cut that hides a removal from any other, so it would have to halt at every cut from its operators. |
+
+The far side's new reader and the removed reader are no longer open bugs: [`apply` does not succeed](../in-effect.md) until the log has the change.

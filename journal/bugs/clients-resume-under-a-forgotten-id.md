@@ -10,7 +10,7 @@ and subscribers got 1, 2, 3, 1, 2, 3, 4, 5. `last_request` answered 0.
 **Options.** The source could refuse, but cannot tell a new id from an old one, and would turn away clients that heed the field. Refusing at the opening would stop programs that make up their own `tmp~` ids.
 
 **Twins.** The source already refuses a lasting id that was displaced. An id whose batches were lost with the keepers' disks resumes from what is left, as the promise's conditions say.
-Nothing is left to tell it from a new id, and refusing those would refuse every job's first `--resume` for ever after a `log restart`.
+Nothing is left to tell it from a new id, and refusing those would refuse every job's first `--resume` for ever after a `log restart`. We [later took that cost](../giving-up.md#not-sending-a-lost-request-again), for orders that may have lost something.
 
 **Cost.** Once the log holds 1,024 temporary ids, those two calls also refuse a new `tmp~` id that the program made up itself.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It saves after that check. `apply` refuses a new order that names an earlier run of a keeper, which covers `--print` too.
 
-**What is left.** It takes an order whose keeper is down, or has restarted within two seconds. Refusing one whose keeper is not heard also refused a merge across a split, so that was undone. `an_order_is_not_applied_while_a_keeper_that_it_names_is_down` is the expected failure.
+**What was left.** It took an order whose keeper was down, or had restarted within two seconds. Refusing one whose keeper is not heard also refused a merge across a split, so that was undone. `apply` now [surveys the keepers as `log restart` does](../giving-up.md), except for a merge's era. `an_order_is_not_applied_while_a_keeper_that_it_names_is_down` tests that.
 
 **Tests.** `an_order_that_is_refused_for_its_format_leaves_nothing_signed` and `an_order_is_not_applied_once_a_keeper_that_it_names_has_restarted`. Both failed without the fix.
 

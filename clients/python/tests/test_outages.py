@@ -115,7 +115,7 @@ def test_a_dead_source_does_not_disturb_another_stream(mesh: Mesh) -> None:
 def test_a_deleted_stream_is_silent_and_the_other_goes_on(mesh: Mesh) -> None:
     with subscribe(mesh, ["receiver-1"], Oldest("north"), Oldest("south")) as subscriber:
         await_live(subscriber, "north", "south")
-        apply(mesh, 'name = "south"', 'name = "east"', "--all", "--wait", "50s")
+        apply(mesh, 'name = "south"', 'name = "east"', "--give-up", "south", "--all", "--wait", "50s")
         time.sleep(0.5)
         send(mesh, "source-1", b"first")
         assert up_to_batch(subscriber) == (b"first", ["south"])
@@ -262,6 +262,16 @@ def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:
     assert after_gap.last and after_gap.last[0] == after_gap.next - 1
 
 
+def test_a_job_resumes_on_a_renamed_stream_only_if_it_may_resend(mesh: Mesh) -> None:
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        publisher.send(b"a").result()
+    apply(mesh, 'name = "north"', 'name = "nord"', "--give-up", "north", "--all", "--wait", "50s")
+    with Publisher("job", [mesh / "source-1"]) as publisher:
+        with pytest.raises(Refused, match="resend"):
+            publisher.skip_sent([b"a", b"b"])
+        assert publisher.skip_sent([b"a", b"b"], resend=True) == [b"a", b"b"]
+
+
 def test_no_job_resumes_under_a_temporary_id_that_the_log_has_forgotten(mesh: Mesh) -> None:
     def run(id: str) -> None:
         with Publisher(id, [mesh / "source-1"]) as publisher:
@@ -310,9 +320,9 @@ def test_a_source_that_was_moved_does_not_deny_what_it_sent_on_its_former_stream
             stayed.outcome("dispatch", 2)
 
 
-def apply_draft(mesh: Mesh, draft: str) -> None:
+def apply_draft(mesh: Mesh, draft: str, *flags: str) -> None:
     (mesh / "topology.toml").write_text(draft)
-    command = [RANKCAST, "topology", "apply", "--yes", "--all", "--wait", "50s"]
+    command = [RANKCAST, "topology", "apply", "--yes", "--all", "--wait", "50s", *flags]
     subprocess.run(command, cwd=mesh.root, check=True)
 
 
@@ -353,7 +363,7 @@ def test_a_moved_source_denies_nothing_once_its_old_key_is_revoked(mesh: Mesh) -
     old = next(node["key"] for node in tomllib.loads(draft)["node"] if node["name"] == "source-1")
     rotated = subprocess.check_output([RANKCAST, "keygen", "rotate", mesh / "source-1"], text=True)
     apply_draft(mesh, draft.replace(old, re.findall("[0-9a-f]{64}", rotated)[0]))
-    apply_draft(mesh, f'revoked = ["{old}"]\n' + (mesh / "topology.toml").read_text())
+    apply_draft(mesh, f'revoked = ["{old}"]\n' + (mesh / "topology.toml").read_text(), "--deliver-revoked")
     send(mesh, "source-1", b"under the new key")
     assert not is_denied(mesh)
 
@@ -361,9 +371,8 @@ def test_a_moved_source_denies_nothing_once_its_old_key_is_revoked(mesh: Mesh) -
 @two_streams
 def test_a_moved_source_denies_nothing_once_its_former_stream_is_deleted(mesh: Mesh) -> None:
     tables = send_and_move(mesh).split("\n\n")
-    apply_draft(
-        mesh, "\n\n".join(it for it in tables if not re.search('"(north|standby-1|keeper-[123])"', it))
-    )
+    rest = [it for it in tables if not re.search('"(north|standby-1|keeper-[123])"', it)]
+    apply_draft(mesh, "\n\n".join(rest), "--give-up", "north")
     assert not is_denied(mesh)
 
 

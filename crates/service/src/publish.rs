@@ -208,7 +208,7 @@ pub async fn check_sent(
         publisher.numbering().await?;
     if may_be_lost && !resend {
         return Err(Status::failed_precondition(format!(
-            "the log has {last} batches of {:?}, and its restart may have given up later ones that were delivered. To send \
+            "the log has {last} batches of {:?}, and operators may have given up later ones that were delivered. To send \
              the rest all the same, add `--resend`, or `resend` in a program",
             publisher.id
         )));

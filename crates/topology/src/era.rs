@@ -67,10 +67,17 @@ impl Topology {
     }
 
     /// Carries each [`Self::lossy_era`] on from `previous`. A new era is one unless its order says that it gives nothing up.
+    /// So is the first of a stream whose source has sent one that is gone, since its publishers take it for that one.
     pub(crate) fn record_lossy_eras(&mut self, previous: &Self, gives_up: impl Fn(StreamId) -> bool) {
         let of = |(&id, stream): (&StreamId, &crate::Stream)| {
-            let is_new = previous.streams.get(&id)?.era < stream.era;
-            let is_lossy = is_new && (self.order(id).is_none() || gives_up(id));
+            let is_lossy = match previous.streams.get(&id) {
+                Some(before) => before.era < stream.era && (self.order(id).is_none() || gives_up(id)),
+                None => stream
+                    .sources
+                    .iter()
+                    .flat_map(|&it| self.streams_left_by(it))
+                    .any(|left| !self.streams.contains_key(&left)),
+            };
             Some((id, if is_lossy { stream.era } else { previous.lossy_era(id)? }))
         };
         let streams = self.streams.iter().filter(|_| self.format >= Format::Seven);

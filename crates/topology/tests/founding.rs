@@ -114,3 +114,33 @@ fn a_merge_does_not_give_one_sides_era_to_the_other_sides_keepers() {
     let merged = sample().draft.sign(Some(&base), &Sample::key("operator")).unwrap();
     assert_eq!((merged.streams[&STREAM].era, seats(&merged)), (9, None));
 }
+
+#[test]
+fn an_era_counts_as_lossy_for_good_unless_its_order_gives_nothing_up() {
+    let order = |era, gives_up| {
+        let mut sample = ordering(era, &[("s-k1", "1"), ("s-k2", "2")]);
+        sample.draft.streams[0].order.as_mut().unwrap().gives_up = gives_up;
+        sample
+    };
+    let (first, mut by_hand) = (sample().mesh(), sample());
+    by_hand.draft.streams[0].era = 1;
+    let [whole, lossy, unordered] = [order(1, false), order(1, true), by_hand].map(|it| it.after(&first));
+    let later = order(2, false).after(&sample().after(&lossy));
+    assert_eq!(
+        [&whole, &lossy, &unordered, &later].map(|it| it.lossy_era(STREAM)),
+        [None, Some(1), Some(1), Some(1)]
+    );
+
+    // The side without the order may have gone on committing.
+    let other = sample().receiver("y", &["r"]).after(&first);
+    for base in [whole.merged_with(&other), other.merged_with(&whole)] {
+        assert_eq!(
+            sample().draft.sign(Some(&base), &Sample::key("operator")).unwrap().lossy_era(STREAM),
+            Some(1)
+        );
+    }
+
+    let mut old = [sample(), order(1, true)];
+    old.iter_mut().for_each(|it| it.draft.format = Some(rankcast_topology::Format::Six));
+    assert_eq!(old[1].after(&old[0].mesh()).lossy_era(STREAM), None);
+}

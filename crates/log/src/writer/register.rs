@@ -35,7 +35,7 @@ pub enum Standing {
 /// The numbers below which the log may lack batches that were committed. Each is 0 if it lacks none.
 #[derive(Clone, Copy, Default)]
 pub struct Gaps {
-    /// Those were given up by an order.
+    /// Operators gave those up, by an order or with a stream that this one replaces.
     lost_below: Seq,
     /// Those belonged to a deleted stream, which may have had this one's name.
     begins_at: Seq,
@@ -43,10 +43,10 @@ pub struct Gaps {
 
 impl Gaps {
     pub fn of(topology: &Topology, stream: StreamId) -> Self {
-        let start = |era: Option<u16>| era.filter(|&era| era > 0).map_or(0, era_start);
+        let first_era = Some(topology.first_era(stream)).filter(|&era| era > 0);
         Self {
-            lost_below: start(topology.lossy_era(stream)),
-            begins_at: start(Some(topology.first_era(stream))),
+            lost_below: topology.lossy_era(stream).map_or(0, era_start),
+            begins_at: first_era.map_or(0, era_start),
         }
     }
 }

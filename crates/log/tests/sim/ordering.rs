@@ -1,7 +1,10 @@
 //! What an order keeps, and what its era needs for a commit.
 
 use rankcast_topology::{Founding, Sample};
-use rankcast_wire::Seq;
+use rankcast_wire::{
+    Seq,
+    api::{Answer, Numbering, Request},
+};
 
 use crate::{
     keeping::{busy, finish, flows},
@@ -195,16 +198,22 @@ fn keepers_say_which_acknowledged_batches_an_order_beyond_a_split_has_given_up()
 }
 
 #[test]
-#[should_panic(expected = "known bug: an acknowledged batch is given up")]
-fn an_order_beyond_a_split_gives_up_no_acknowledged_batch() {
-    let (world, seq) = order_beyond_a_split();
+fn what_an_order_beyond_a_split_gives_up_lies_in_its_signed_void_and_no_number_is_used_again() {
+    let (mut world, seq) = order_beyond_a_split();
     let voids = world.extent(STANDBY).unwrap().voids;
-    assert!(!voids.iter().any(|void| void.contains(&seq)), "known bug: an acknowledged batch is given up");
+    let void = voids.iter().find(|void| void.contains(&seq)).expect("subscribers get no notice of it");
+    assert!(offer(&mut world, STANDBY, "q", 1).is_some_and(|next| next >= void.end));
+}
+
+fn numbering(world: &mut World, publisher: &str) -> Numbering {
+    match world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: publisher.into() }) {
+        Answer::LastRequest(numbering) => numbering,
+        other => panic!("{other:?}"),
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a request is sent twice")]
-fn a_request_that_was_lost_with_most_disks_is_not_sent_again() {
+fn a_publisher_is_told_not_to_repeat_a_request_that_was_lost_with_most_disks() {
     let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
     world.kill(c);
     let seq = offer(world, SOURCE, "p", 1).unwrap();
@@ -212,12 +221,23 @@ fn a_request_that_was_lost_with_most_disks_is_not_sent_again() {
     world.run(ms(100));
     [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
     world.run(ms(500));
-    world.order(|stream| stream.era += 1);
+    world.amend(|topology| {
+        topology.streams.get_mut(&STREAM).unwrap().era += 1;
+        topology.extensions.lossy_eras.insert(STREAM, 1);
+    });
     assert!(flows(world, load));
-    assert!(
-        offer(world, SOURCE, "p", 1).is_none_or(|again| again == seq),
-        "known bug: a request is sent twice"
-    );
+    assert!(world.extent(SOURCE).unwrap().voids.iter().any(|void| void.contains(&seq)));
+    // A later order that loses nothing does not make up for it.
+    for _ in 0..2 {
+        let told = numbering(world, "p");
+        assert!(told.last == 0 && told.may_be_lost && told.forgotten_below > seq, "{told:?}");
+        assert!(told.forgotten_below <= told.next, "a new batch could never be offered again");
+        world.order(|stream| stream.era += 1);
+        assert!(flows(world, load));
+    }
+    offer(world, SOURCE, "p", 1).unwrap();
+    let told = numbering(world, "p");
+    assert_eq!((told.may_be_lost, told.forgotten_below), (false, 0));
 }
 
 #[test]

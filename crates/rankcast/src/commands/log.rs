@@ -23,7 +23,8 @@ pub enum Args {
     /// Restart a stream's log from the keepers that run, when too few have their seats for it to go on
     ///
     /// Batches that only the lost keepers held are gone, and subscribers are told which numbers
-    /// those may be. It refuses to give up a batch that a running keeper holds. This signs an order that names the keepers' present runs, and applies it with
+    /// those may be. If acknowledged ones may be among them, it needs --give-up. It never gives
+    /// up a batch that a running keeper holds. This signs an order that names the keepers' present runs, and applies it with
     /// any edits to topology.toml. If the mesh is split, run it on one side only.
     Restart {
         /// The stream
@@ -70,6 +71,10 @@ pub fn run(args: Args) -> Result<()> {
             && order.runs.values().all(|run| run != ANY_RUN);
         order.writer = Some(writer);
         let risk = session.check_survivors(&order, &survey, &edited, id).await?;
+        let loss = risk.loss(&in_force.stream_name(id));
+        order.gives_up = loss.is_some();
+        apply.give_up.check(loss, if print { "printed" } else { "applied" })?;
+        session.ordered = Some(id);
         let founders = Vec::from_iter(order.runs.keys().filter_map(|name| edited.node_named(name)));
         // A version that was signed and never applied may have used an era up.
         let last =
@@ -124,11 +129,11 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// An order as `topology.toml` has it, if it names anybody.
-fn inline(Order { era, writer, runs, .. }: &Order) -> Option<Value> {
+fn inline(Order { era, writer, runs, gives_up }: &Order) -> Option<Value> {
     let runs = InlineTable::from_iter(runs.iter().map(|(keeper, run)| (keeper, run.as_str())));
     let fields =
         [("era", Value::from(i64::from(*era))), ("writer", writer.as_ref()?.into()), ("runs", runs.into())];
-    Some(InlineTable::from_iter(fields).into())
+    Some(InlineTable::from_iter(fields.into_iter().chain(gives_up.then(|| ("gives_up", true.into())))).into())
 }
 
 /// Sets one key of one stream, and keeps the rest of the file as it was written.

@@ -5,11 +5,15 @@ use std::{collections::BTreeSet, path::PathBuf};
 use anstream::println;
 use anyhow::Result;
 use rankcast_node::folder;
-use rankcast_topology::Topology;
+use rankcast_topology::{Mesh, Topology};
 
 use crate::{
     block_on,
-    operator::{ApplyArgs, Desk, Session, Tables, review},
+    operator::{
+        ApplyArgs, Desk, Session, Tables,
+        giving_up::{self, GiveUp, Loss},
+        review,
+    },
 };
 
 #[derive(clap::Subcommand)]
@@ -40,6 +44,8 @@ pub enum Args {
         /// To heal a fork: a topology.signed from its other side, whose revoked keys and eras are kept too
         #[arg(long, value_name = "FILE")]
         merge: Option<PathBuf>,
+        #[command(flatten)]
+        give_up: GiveUp,
     },
     /// Show what changes, sign if that is still to do, and put it in force on a running mesh
     Apply {
@@ -65,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
             desk.import(&Tables { nodes, links }, rate)?;
             check(&desk)
         }
-        Args::Sign { file, key, merge } => {
+        Args::Sign { file, key, merge, give_up } => {
             let desk = Desk::open(&file.topology)?;
             check(&desk)?;
             let other = merge.as_deref().map(folder::read_topology).transpose()?;
@@ -73,6 +79,7 @@ pub fn run(args: Args) -> Result<()> {
                 let mesh = desk.sign(key.as_deref(), other.as_ref())?;
                 desk.signed.iter().chain(&other).for_each(|side| show_renewed(side, &mesh));
                 desk.signed.iter().zip(&other).for_each(|(own, other)| show_unlinked([own, other], &mesh));
+                give_up.check(losses(desk.signed.as_ref(), other.as_ref(), &mesh), "signed")?;
                 desk.save(&mesh)?;
                 other.iter().try_for_each(|other| desk.note_merge(&mesh, other))?;
                 println!(
@@ -111,6 +118,19 @@ fn check(desk: &Desk) -> Result<()> {
     }
     review(desk.signed.as_ref(), &next);
     Ok(())
+}
+
+/// What a version gives up, as it does too if it is copied to the nodes by hand.
+fn losses(own: Option<&Mesh>, other: Option<&Mesh>, next: &Mesh) -> Vec<Loss> {
+    let mut losses = Vec::new();
+    for side in own.into_iter().chain(other) {
+        losses.extend(giving_up::dropped(side, next));
+        match other {
+            Some(_) => losses.extend(giving_up::overtaken(side, next)),
+            None => losses.extend(giving_up::unordered(side, next)),
+        }
+    }
+    losses
 }
 
 /// A node that only one side has may hang on the other side's relays, which have given its links' ids to other links.

@@ -12,15 +12,17 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, Status};
-use rankcast_topology::{Mesh, Role, Wiring};
+use rankcast_topology::{Mesh, Role, StreamId, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Desk, KEY, changes, review,
+    Desk, KEY, changes,
+    giving_up::{self, GiveUp},
+    in_effect::{Change, NotInEffect},
+    review,
     seats::{check_order_can_open, check_quorum_stays},
-    shutting_out,
 };
 use crate::connect::TlsArgs;
 
@@ -39,15 +41,18 @@ pub struct ApplyArgs {
     /// The operator's key [default: operator.key beside topology.toml]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// Do not ask first
+    /// Do not ask first. This gives up no batch
     // On, it needs no terminal. Off by default, so that somebody reads the changes before they are signed.
     // Turn it on in scripts.
     #[arg(long, short)]
     yes: bool,
     /// Go on delivering what a source committed under a key that this version revokes
-    // Off, an operator at a terminal is asked about that, even with `--yes`. See journal/bugs/addresses-previous-key-outlives-a-revocation.md.
+    // Off by default, as those may be a thief's. Turn it on if they cannot be, and else revoke with `log expire`. See
+    // journal/revoking-in-a-script.md.
     #[arg(long)]
     deliver_revoked: bool,
+    #[command(flatten)]
+    pub give_up: GiveUp,
     /// How long to wait for every node to report the new version
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     pub wait: Duration,
@@ -67,6 +72,8 @@ pub struct Session<'a> {
     pub in_force: Mesh,
     /// The version that was in force when the session began.
     began_with: Mesh,
+    /// The stream whose new order this command has made, and so has checked.
+    pub ordered: Option<StreamId>,
     node: Client,
     args: &'a ApplyArgs,
 }
@@ -81,7 +88,7 @@ impl<'a> Session<'a> {
             }
         };
         let in_force = followed(&desk, &mut node).await?;
-        Ok(Self { desk, began_with: in_force.clone(), in_force, node, args })
+        Ok(Self { desk, began_with: in_force.clone(), in_force, ordered: None, node, args })
     }
 
     /// The file as a signed version, which is not saved.
@@ -115,24 +122,24 @@ impl<'a> Session<'a> {
         self.desk.check_slips(&self.in_force, &next)?;
         self.check_reach(&next).await?;
         self.check_keepers(&next).await?;
+        let risks = self.check_new_eras(&next).await?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         changes::renewed(&self.in_force, &next)
             .iter()
             .for_each(|thing| println!("  ! {thing} is added anew"));
-        for stream in shutting_out::undiscarded(&self.in_force, &next) {
-            println!(
-                "  ! stream {stream} still delivers what was committed under the revoked key. To discard that, use \
-                 `rankcast log expire {stream} --before N`"
+        self.args.give_up.check(giving_up::dropped(&self.in_force, &next).chain(risks), "applied")?;
+        for stream in giving_up::undiscarded(&self.in_force, &next) {
+            ensure!(
+                self.args.deliver_revoked,
+                "nothing was applied, and the key is not revoked yet: stream {stream} may hold a thief's batches under it. To \
+                 deliver them, add `--deliver-revoked`. To discard those below number N, apply with `rankcast log expire \
+                 {stream} --before N` instead"
             );
-            // A script of release 0.5.0 can answer nothing, and must still shut the thief out.
-            let is_script = self.args.yes && !(io::stdin().is_terminal() && io::stderr().is_terminal());
-            if !self.args.deliver_revoked && !is_script {
-                confirm("Deliver those batches, a thief's too?")?;
-            }
+            println!("  ! stream {stream} still delivers what was committed under the revoked key");
         }
         if !self.args.yes {
-            confirm("Apply?")?;
+            confirm()?;
         }
         // A question may have stood for long.
         followed(&self.desk, &mut self.node).await?;
@@ -175,7 +182,8 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Says which nodes have a version, once all do or after `wait`. Its keys and groups must be in effect by then.
+    /// Says which nodes have a version, once all do or after `wait`. A change of a stream's readers must be in effect by
+    /// then, or it fails with [`NotInEffect`].
     pub async fn watch_spread(&mut self, next: &Mesh, wait: Duration) -> Result<()> {
         let (via, deadline) = (self.node.describe().await?, Instant::now() + wait);
         println!("Version {} is in force at {}, and spreads from there.", next.version, via.node);
@@ -185,19 +193,19 @@ impl<'a> Session<'a> {
             self.list_spread(next, deadline).await?;
         }
         let before = self.began_with.clone();
-        // Whoever does not wait has not asked how far the version has come.
+        let change = Change::new(&before, next, |version| self.desk.history.get(version).ok().flatten());
+        let not_yet = |cause| NotInEffect { version: next.version, cause }.into();
+        // Only a monitor hears every log, and whoever does not wait has not seen how far the version has come.
         if via.role != "monitor" || wait.is_zero() {
-            for stream in shutting_out::changed(&before, next) {
-                println!(
-                    "Stream {} may still use its earlier keys and groups. To wait until it cannot, apply again through a monitor.",
-                    next.stream_name(stream)
-                );
-            }
-            return Ok(());
+            return change.check_is_none().map_err(not_yet);
         }
         let deadline = deadline.max(Instant::now() + RECENT);
-        self.check_nodes_until(deadline, |nodes| shutting_out::check_in_effect(nodes, &before, next)).await?;
-        self.check_nodes_until(deadline, |nodes| shutting_out::check_committed(nodes, &before, next)).await
+        loop {
+            match change.check(&self.nodes().await?) {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                verdict => return verdict.map_err(not_yet),
+            }
+        }
     }
 
     async fn list_spread(&mut self, next: &Mesh, deadline: Instant) -> Result<()> {
@@ -270,14 +278,7 @@ impl<'a> Session<'a> {
         .await
     }
 
-    async fn check_nodes_until(
-        &mut self,
-        deadline: Instant,
-        check: impl Fn(&[NodeStatus]) -> Result<()>,
-    ) -> Result<()> {
-        self.check_status(deadline, |status| check(&status.nodes)).await
-    }
-
+    /// Fails only if `check` still does at the deadline.
     pub(super) async fn check_status(
         &mut self,
         deadline: Instant,
@@ -348,9 +349,9 @@ async fn followed(desk: &Desk, node: &mut Client) -> Result<Mesh> {
     Ok(in_force)
 }
 
-fn confirm(question: &str) -> Result<()> {
+fn confirm() -> Result<()> {
     ensure!(io::stdin().is_terminal(), "nothing was applied: add --yes to apply without being asked");
-    eprint!("{question} [y/N] ");
+    eprint!("Apply? [y/N] ");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     match answer.trim().to_lowercase().as_str() {

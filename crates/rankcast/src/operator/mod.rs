@@ -4,11 +4,12 @@ mod apply;
 mod capacity;
 mod changes;
 mod eras;
+pub mod giving_up;
 mod history;
 mod import;
+mod in_effect;
 mod order;
 mod seats;
-mod shutting_out;
 mod slips;
 mod survivors;
 
@@ -31,6 +32,7 @@ pub use self::{
     apply::{ApplyArgs, Session},
     history::in_history,
     import::{NewKeys, Tables},
+    in_effect::NotInEffect,
 };
 
 /// The topology as operators write it.

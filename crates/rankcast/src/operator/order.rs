@@ -97,6 +97,35 @@ impl Survey {
         Ok(founders)
     }
 
+    /// The order that `next` has for a stream, or that its raised era amounts to. It is refused while it would wait for a
+    /// keeper that is not heard, since the present era ends as soon as it is in force.
+    pub fn check_named(&self, in_force: &Topology, next: &Topology, stream: StreamId) -> Result<Order> {
+        let given = next.order(stream);
+        let listed = || next.streams[&stream].keepers.iter().map(|&keeper| (keeper, None)).collect();
+        let seats: BTreeMap<_, _> = given.map_or_else(listed, |order| order.seats.clone());
+        let writer = match given.and_then(|order| order.writer) {
+            Some(writer) => next.node_name(writer),
+            None => self.writer(next, stream)?,
+        };
+        let runs = self.reach(&writer, in_force, next).map_or(&self.runs, |log| &log.runs);
+        // New keepers have yet to start, and so have those that an order takes in any run.
+        let should_run = |&(&keeper, run): &(&_, &Option<u64>)| {
+            (given.is_none() || run.is_some()) && in_force.keeper_key(stream, keeper) == next.key(keeper)
+        };
+        let away = seats.iter().filter(should_run).map(|(&keeper, _)| next.node_name(keeper));
+        let away = Vec::from_iter(away.filter(|name| !runs.contains_key(name)));
+        ensure!(
+            away.is_empty(),
+            "nothing was applied: the new era of stream {0} needs {1}, and would halt it, as nothing is heard of them. Go \
+             through a monitor or one of its sources, or make another order with `rankcast log restart {0}`",
+            in_force.stream_name(stream),
+            away.join(" and ")
+        );
+        let run = |run: Option<u64>| run.map_or(ANY_RUN.into(), |run| format!("{run:x}"));
+        let runs = seats.into_iter().map(|(keeper, named)| (next.node_name(keeper), run(named))).collect();
+        Ok(Order { era: next.streams[&stream].era, writer: Some(writer), runs, gives_up: false })
+    }
+
     /// What the writer hears, if it runs and `next` leaves it the same machine.
     pub fn reach(&self, writer: &str, in_force: &Topology, next: &Topology) -> Option<&Log> {
         let id = next.node_named(writer).filter(|&id| next.key(id) == in_force.key(id))?;

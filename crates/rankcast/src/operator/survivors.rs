@@ -1,17 +1,43 @@
 //! What a restart of a log would give up.
 
-use anyhow::{Result, bail, ensure};
+use std::fmt;
+
+use anstream::println;
+use anyhow::{Context, Result, bail, ensure};
 use rankcast_protocol::status::{DiskStatus, Log, NodeStatus, Status};
-use rankcast_topology::{Role, StreamId, Topology, draft::Order};
+use rankcast_topology::{Format, Mesh, Role, StreamId, Topology, draft::Order};
 use rankcast_wire::Seq;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Session,
-    apply::RECENT,
+    apply::{POLL_INTERVAL, RECENT},
+    giving_up::{self, Loss},
     order::Survey,
     seats::{check_copies_stay, hears, reports},
 };
+
+/// What an order may give up, in an operator's words.
+pub enum Risk {
+    None(String),
+    /// Acknowledged batches.
+    Some(String),
+}
+
+impl Risk {
+    pub fn loss(&self, stream: &str) -> Option<Loss> {
+        matches!(self, Self::Some(_)).then(|| Loss { stream: stream.into(), cause: self.to_string() })
+    }
+}
+
+impl fmt::Display for Risk {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::None(words) => write!(f, "{words}"),
+            Self::Some(words) => write!(f, "AT RISK: {words}"),
+        }
+    }
+}
 
 /// The keepers that are heard, whether or not they can write.
 fn survivors<'a>(
@@ -25,11 +51,17 @@ fn survivors<'a>(
 }
 
 /// The keepers that may be running, and whose own words only a monitor has. A spare that is heard without a seat is in reserve.
-fn unaccounted(status: &Status, in_force: &Topology, stream: StreamId) -> Vec<String> {
+fn unaccounted(status: &Status, in_force: &Topology, stream: StreamId) -> Result<Vec<String>> {
     let own = status.nodes.iter().find(|node| node.name == status.node);
     if own.is_some_and(|own| own.role == Role::Monitor) {
-        return Vec::new();
+        return Ok(Vec::new());
     }
+    let linked = status.linked_keepers.as_ref().with_context(|| {
+        format!(
+            "nothing was applied: {} does not say which keepers may be running. Go through a monitor",
+            status.node
+        )
+    })?;
     let is_in_reserve = |name: &String| {
         own.and_then(|own| own.log.as_ref()).is_some_and(|log| {
             hears(log, name) && !log.seats.iter().any(|seats| seats.runs.contains_key(name))
@@ -38,12 +70,9 @@ fn unaccounted(status: &Status, in_force: &Topology, stream: StreamId) -> Vec<St
     let may_hold = |keeper| {
         let name = in_force.node_name(keeper);
         let is_in_use = in_force.streams[&stream].keepers.contains(&keeper) || !is_in_reserve(&name);
-        (is_in_use
-            && name != status.node
-            && status.linked_keepers.iter().flatten().any(|linked| *linked == name))
-        .then_some(name)
+        (is_in_use && name != status.node && linked.contains(&name)).then_some(name)
     };
-    in_force.keepers_and_spares(stream).filter_map(may_hold).collect()
+    Ok(in_force.keepers_and_spares(stream).filter_map(may_hold).collect())
 }
 
 fn newest(node: &NodeStatus, stream: &str) -> Seq {
@@ -54,13 +83,13 @@ fn newest(node: &NodeStatus, stream: &str) -> Seq {
 ///
 /// An `expire_before` beyond the log's end has had no effect, and would expire all once the new era's numbers pass it.
 /// That is refused, unless the log may have lost the end for which it was meant.
-fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: StreamId) -> Result<String> {
+fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: StreamId) -> Result<Risk> {
     let (name, survivors) = (in_force.stream_name(stream), survivors(nodes, in_force, stream));
     if survivors.is_empty() {
-        return Ok(format!(
-            "AT RISK: this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
+        return Ok(Risk::Some(format!(
+            "this node cannot tell what the keepers of {name} hold, as a monitor in their reach can. Any batch is \
              given up that only keepers out of the writer's reach have."
-        ));
+        )));
     }
     let kept = survivors.iter().map(|(node, _)| newest(node, &name)).max().unwrap_or(0);
     let is_lost = |keeper: &&String| {
@@ -96,9 +125,9 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: Stre
                 "nothing was applied: the `expire_before` of {name} is {expired}, past its last batch, {kept}, so a restart \
                  would expire every batch. Lower it in topology.toml and apply, which may end the halt by itself"
             );
-            return Ok(format!(
+            return Ok(Risk::None(format!(
                 "Enough keepers of {name} have kept their disks, so no acknowledged batch is given up{unless}."
-            ));
+            )));
         }
     };
     let rest = if expires_all {
@@ -106,12 +135,36 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: Stre
     } else {
         String::new()
     };
-    Ok(format!(
-        "AT RISK: any acknowledged batch of {name} after number {kept} may be given up, as {cause}.{rest}"
-    ))
+    Ok(Risk::Some(format!(
+        "any acknowledged batch of {name} after number {kept} may be given up, as {cause}.{rest}"
+    )))
 }
 
 impl Session<'_> {
+    /// Checks each era that `next` begins as `log restart` would, and returns what they may give up.
+    pub(super) async fn check_new_eras(&mut self, next: &Mesh) -> Result<Vec<Loss>> {
+        let in_force = self.in_force.clone();
+        // A merge's era was checked where it was ordered, and its keepers may be beyond this node's reach.
+        let merged = self.desk.left_by_merges(&in_force, next.version)?;
+        let mut losses = Vec::from_iter(giving_up::overtaken(&in_force, &merged));
+        for (id, name) in
+            Vec::from_iter(giving_up::raised(&merged, next).filter(|it| Some(it.0) != self.ordered))
+        {
+            let survey = self.survey(id).await?;
+            let order = survey.check_named(&in_force, next, id)?;
+            let risk = self.check_survivors(&order, &survey, next, id).await?;
+            println!("{risk}");
+            let Some(loss) = risk.loss(&name) else { continue };
+            ensure!(
+                next.format < Format::Seven || next.lossy_era(id) > Some(in_force.streams[&id].era),
+                "nothing was applied: the order for stream {name} says that it gives nothing up, which cannot be shown here and \
+                 now. Make another with `rankcast log restart {name} --give-up {name}`, or go through a monitor"
+            );
+            losses.push(loss);
+        }
+        Ok(losses)
+    }
+
     /// Refuses an order whose era could open without a batch that a running keeper holds. Returns what else is at risk.
     pub async fn check_survivors(
         &mut self,
@@ -119,7 +172,7 @@ impl Session<'_> {
         survey: &Survey,
         next: &Topology,
         stream: StreamId,
-    ) -> Result<String> {
+    ) -> Result<Risk> {
         let (in_force, first) = (self.in_force.clone(), self.nodes().await?);
         let name = in_force.stream_name(stream);
         let reach = order.writer.as_ref().and_then(|writer| survey.reach(writer, &in_force, next));
@@ -132,7 +185,7 @@ impl Session<'_> {
                     || reach.is_some_and(|log| hears(log, keeper)))
         };
         self.check_status(Instant::now() + RECENT, |status @ Status { nodes, .. }| {
-            if let Some(keeper) = unaccounted(status, &in_force, stream).iter().find(|it| !is_awaited(it)) {
+            if let Some(keeper) = unaccounted(status, &in_force, stream)?.iter().find(|it| !is_awaited(it)) {
                 bail!(
                     "nothing was applied: {keeper} may be running with batches that the restarted log would lack. Go \
                      through a monitor, which knows what it holds. Or stop it and go through a source, to give those up"
@@ -172,6 +225,13 @@ impl Session<'_> {
             check_copies_stay(status, &in_force, next, stream)
         })
         .await?;
-        risk(&self.nodes().await?, &in_force, next, stream)
+        // Keepers that have just started may have yet to speak.
+        let deadline = Instant::now() + RECENT;
+        loop {
+            match risk(&self.nodes().await?, &in_force, next, stream)? {
+                Risk::Some(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                risk => return Ok(risk),
+            }
+        }
     }
 }

@@ -153,10 +153,30 @@ fn no_batch_is_committed_to_a_groups_former_member_once_apply_has_succeeded() {
     grid.edit("topology.toml", group, "");
     grid.edit("topology.toml", "name = \"receiver-2\"\n", &format!("name = \"receiver-2\"\n{group}\n"));
     for _ in 0..2 {
-        grid.fails("topology apply --yes --wait 1s", "the groups of stream north have not changed yet");
+        grid.is_not_in_effect("topology apply --yes --wait 1s", "of stream north have not changed yet");
     }
     grid.ok("takeover standby-1");
     eventually("the change", || grid.run("topology apply --yes --wait 1s", b"").status.success());
     grid.pipe("publish standby-1 --timeout 50s --to east", b"b");
     grid.delivers("receiver-2", "b");
+}
+
+#[test]
+fn a_change_of_groups_succeeds_only_for_a_command_that_has_seen_it_take_effect() {
+    let grid = crate::receipts::add_a_group(Grid::running());
+    let text = grid.read("topology.toml");
+    let group = text.lines().find(|line| line.starts_with("groups")).unwrap();
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", &format!("name = \"receiver-2\"\n{group}\n"));
+    for blind in ["--via relay-1", "--wait 0s"] {
+        eventually("the version", || {
+            grid.run(&format!("topology apply --yes {blind}"), b"").status.code() != Some(1)
+        });
+        grid.is_not_in_effect(&format!("topology apply --yes {blind}"), "is in force, but not yet in effect");
+    }
+    grid.ok("topology apply --yes --wait 50s");
+    grid.pipe("publish source-1 --standby standby-1 --timeout 50s --to east", b"a");
+    grid.delivers("receiver-2", "a");
+
+    grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+    grid.ok("topology apply --yes --wait 0s");
 }

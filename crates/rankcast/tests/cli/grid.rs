@@ -178,6 +178,14 @@ impl Grid {
         assert!(err.contains(cause), "rankcast {arguments} should say {cause:?}: {err}");
     }
 
+    /// Runs a command that must put a version in force, and say why that is not yet in effect.
+    #[track_caller]
+    pub fn is_not_in_effect(&self, arguments: &str, cause: &str) {
+        let Finished { status, err, .. } = self.run(arguments, b"");
+        assert_eq!(status.code(), Some(3), "rankcast {arguments}: {err}");
+        assert!(err.contains(cause), "rankcast {arguments} should say {cause:?}: {err}");
+    }
+
     /// Publishes each word as a batch.
     #[track_caller]
     pub fn publish(&self, words: &str) {

@@ -9,6 +9,7 @@ mod defaults;
 mod embedded;
 mod failover;
 mod files;
+mod giving_up;
 mod grid;
 mod history;
 mod holders;

@@ -56,14 +56,14 @@ fn assert_told_and_nothing_skipped(grid: &Grid, gap: &str) {
 
 fn rename(grid: &Grid, from: &str, to: &str) {
     grid.edit("topology.toml", &format!("name = \"{from}\""), &format!("name = \"{to}\""));
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up {from}"));
 }
 
 /// The source must refuse to go on until the log is restarted.
 fn assert_halts_until_ordered(grid: &Grid) {
     eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
     assert!(!grid.run("publish source-1 --id refused --timeout 1s", b"x").status.success());
-    grid.ok("log restart north --yes --all --wait 50s");
+    grid.ok("log restart north --yes --give-up north --all --wait 50s");
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_lost_topology_is_taken_from_the_history_and_one_without_it_is_refused() {
     grid.fails(APPLY, "does not follow from version 3");
 
     fs::copy(grid.path("relay-1/topology.signed"), grid.path("topology.signed")).unwrap();
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up third"));
     assert_told_and_nothing_skipped(&grid, "gap from 3");
 }
 

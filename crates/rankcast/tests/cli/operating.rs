@@ -91,9 +91,9 @@ fn a_log_restart_gets_commands_flowing_after_two_disks_are_lost() {
     grid.start("source-1 keeper-1 keeper-2 keeper-3");
 
     grid.fails("log restart south --yes", "no stream is named");
-    grid.fails("log restart north", "--yes");
+    grid.fails("log restart north --give-up north", "--yes");
     assert!(grid.read("topology.toml").contains("era = 0"));
-    assert!(grid.ok("log restart north --yes --wait 50s").contains("era 0 -> 1"));
+    assert!(grid.ok("log restart north --yes --give-up north --wait 50s").contains("era 0 -> 1"));
     assert!(grid.read("topology.toml").contains("era = 1"));
     grid.publish("b");
     let after = grid.run("subscribe receiver-1 --position place --count 1", b"");
@@ -136,7 +136,7 @@ pub fn second_desk(grid: &Grid) {
 
 #[test]
 fn stale_files_undo_nothing_however_often_they_are_signed() {
-    for format in ["4", "5"] {
+    for format in ["6", "7"] {
         let mut grid = Grid::with_manual_failover();
         grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nformat = {format}"));
         grid.ok("topology sign");
@@ -177,7 +177,7 @@ fn a_fork_fails_apply_and_is_healed_by_a_merge() {
     let mut grid = Grid::new();
     second_desk(&grid);
     grid.edit("bob/topology.toml", "era = 0", "era = 1");
-    grid.ok("topology sign bob");
+    grid.ok("topology sign bob --give-up north");
     fs::copy(grid.path("bob/topology.signed"), grid.path("receiver-2/topology.signed")).unwrap();
     grid.edit("topology.toml", "\nt = 4", "\nt = 3");
     grid.start(&NODES.replace(" receiver-2", ""));
@@ -190,8 +190,11 @@ fn a_fork_fails_apply_and_is_healed_by_a_merge() {
     let look = || grid.run("topology apply --yes --all --wait 0s", b"").err;
     eventually("its word", || look().contains("not yet at receiver-2 (has another version 2);"));
 
-    assert!(grid.ok("topology sign --merge bob/topology.signed").contains("north gets a later era"));
-    let report = grid.ok(APPLY);
+    let merge = "topology sign --merge bob/topology.signed";
+    grid.fails(merge, "the merge ends the era that it has in version 2");
+    assert!(grid.ok(&format!("{merge} --give-up north")).contains("north gets a later era"));
+    grid.fails(APPLY, "add `--give-up north`");
+    let report = grid.ok(&format!("{APPLY} --give-up north"));
     assert!(report.contains("era 0 -> 1") && report.contains("All 10 nodes have version 3"), "{report}");
 }
 
@@ -206,7 +209,7 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     // Bob's side has two of the keepers, and restarts the log from those.
     second_desk(&grid);
     grid.edit("bob/topology.toml", "era = 0", "era = 1");
-    grid.ok("topology sign bob");
+    grid.ok("topology sign bob --give-up north");
 
     // This side takes them for lost, and sets up others.
     grid.kill("keeper-1 keeper-2");
@@ -225,7 +228,7 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     fs::remove_dir_all(grid.path("history")).unwrap();
     grid.edit("topology.toml", "era = 0", "era = 1");
     grid.fails("topology sign", "its keepers have changed");
-    grid.ok("log restart north --yes --all --wait 50s");
+    grid.ok("log restart north --yes --give-up north --all --wait 50s");
     let ours = era(&grid);
     assert!(ours > 2, "era {ours} may be Bob's, now or at his next order");
     grid.publish("after");
@@ -235,7 +238,7 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     assert_eq!(era(&grid), ours + 1);
 
     // The order comes with the era, and names runs that Bob's keepers never had.
-    grid.ok("topology sign bob --merge topology.signed");
+    grid.ok("topology sign bob --merge topology.signed --give-up north");
     let [ours, merged] = ["topology.signed", "bob/topology.signed"].map(|file| {
         let mesh = rankcast_node::folder::read_topology(&grid.path(file)).unwrap();
         let id = mesh.stream_named("north").unwrap();
@@ -261,9 +264,9 @@ fn raise_the_era_with_a_new_keeper(grid: &Grid, draft: &str, name: usize) -> u64
         )
     };
     write(&(rankcast_wire::era_of(first_number(grid)) + 1).to_string());
-    if let Some((_, advice)) = grid.run("topology sign", b"").err.split_once("Set `era = ") {
+    if let Some((_, advice)) = grid.run("topology sign --give-up north", b"").err.split_once("Set `era = ") {
         write(advice.split('`').next().unwrap());
-        grid.ok("topology sign");
+        grid.ok("topology sign --give-up north");
     }
     first_number(grid)
 }

@@ -80,7 +80,7 @@ fn a_printed_order_is_signed_elsewhere_and_applied_without_a_key() {
     let mut grid = Grid::new();
     halt(&mut grid);
     fs::rename(grid.path("operator.key"), grid.path("offline.key")).unwrap();
-    let (draft, line) = (grid.read("topology.toml"), grid.ok("log restart north --print --via source-1"));
+    let (draft, line) = (grid.read("topology.toml"), grid.ok("log restart north --print"));
     assert_eq!(grid.read("topology.toml"), draft);
     grid.edit("topology.toml", "era = 0\n", &format!("era = 0\n{line}"));
     grid.ok("topology sign --key offline.key");
@@ -99,7 +99,7 @@ fn an_order_says_whether_acknowledged_batches_are_at_risk() {
     grid.kill("keeper-1 keeper-2");
     fs::remove_dir_all(grid.path("keeper-1/data")).unwrap();
     grid.start("keeper-1 keeper-3");
-    let question = || String::from_utf8(grid.run("log restart north", b"").out).unwrap();
+    let question = || grid.run("log restart north", b"").err;
     eventually("a warning", || question().contains("AT RISK: any acknowledged batch of north after number"));
 }
 
@@ -148,7 +148,7 @@ fn an_order_gives_keepers_new_keys_only_once_they_can_commit_no_more() {
     grid.kill("keeper-1 keeper-2");
     ["keeper-1/data", "keeper-2/data"].iter().for_each(|data| fs::remove_dir_all(grid.path(data)).unwrap());
     grid.start("keeper-1 keeper-2");
-    grid.ok("log restart north --yes --wait 0s");
+    grid.ok("log restart north --yes --give-up north --wait 0s");
 }
 
 #[test]
@@ -176,15 +176,16 @@ fn an_order_is_not_applied_once_a_keeper_that_it_names_has_restarted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it halts a working stream")]
 fn an_order_is_not_applied_while_a_keeper_that_it_names_is_down() {
     let mut grid = Grid::running();
     grid.publish("a");
     let line = grid.ok("log restart north --print");
     grid.edit("topology.toml", "era = 0\n", &format!("era = 0\n{line}"));
     grid.kill("keeper-1");
-    let applied = grid.run("topology apply --yes --wait 0s", b"").status.success();
-    assert!(!applied, "known bug: it halts a working stream");
+    grid.fails("topology apply --yes --give-up north --wait 0s", "needs keeper-1, and would halt it");
+    grid.edit("topology.toml", &format!("era = 0\n{line}"), "era = 1\n");
+    grid.fails("topology apply --yes --give-up north --wait 0s", "needs keeper-1, and would halt it");
+    grid.publish("b");
 }
 
 #[test]
@@ -195,7 +196,10 @@ fn an_order_that_is_refused_for_its_format_leaves_nothing_signed() {
     grid.edit("topology.toml", "format = 6", "format = 7");
     let files = || ["topology.toml", "topology.signed"].map(|file| fs::read(grid.path(file)).unwrap());
     let before = files();
-    grid.fails(&format!("{ORDER} --via source-1"), "only a monitor knows whether every node is upgraded");
+    grid.fails(
+        &format!("{ORDER} --give-up north --via source-1"),
+        "only a monitor knows whether every node is upgraded",
+    );
     assert!(files() == before);
 }
 

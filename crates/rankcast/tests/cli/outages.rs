@@ -199,7 +199,7 @@ fn a_running_consumer_reads_a_new_stream_whole_and_one_that_is_newly_taken_too()
     // It hears of the third only after that has a batch.
     consumer.signal(Signal::STOP);
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up south"));
     publish("new");
     consumer.signal(Signal::CONT);
     eventually("the third stream's batch", || grid.read("ran") == "old taken new");
@@ -211,7 +211,7 @@ fn a_stream_that_its_receiver_hears_of_late_starts_at_now_only_in_a_run_from_now
     let publish = |grid: &Grid, word: &str| grid.pipe("publish source-2 --timeout 50s", word.as_bytes());
     grid.kill("receiver-1");
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok("topology apply --yes --wait 0s --via source-2");
+    grid.ok("topology apply --yes --wait 0s --via source-2 --give-up south");
     eventually("the new stream", || grid.ok("status source-2").contains("east"));
     publish(&grid, "old");
     grid.kill("relay-1 relay-2");
@@ -327,7 +327,7 @@ async fn a_deleted_stream_is_silent_until_it_is_back_and_the_other_goes_on() {
     let mut grid = two_streams();
     let mut subscriber = live(&grid, ["receiver-1"], &["north", "south"]).await;
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up south"));
     send(&grid, "source-1", "first");
     assert_eq!(up_to_batch(&mut subscriber).await, ["south silent", "first"]);
 
@@ -341,7 +341,7 @@ async fn a_deleted_stream_is_silent_until_it_is_back_and_the_other_goes_on() {
     assert_eq!(up_to_batch(&mut restarted).await, ["south silent", "second"]);
 
     grid.edit("topology.toml", "name = \"east\"", "name = \"south\"");
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up east"));
     send(&grid, "source-2", "back");
     assert_eq!(up_to_batch(&mut restarted).await, ["back"]);
 }
@@ -354,7 +354,7 @@ async fn nor_does_it_end_an_embedded_feed() {
     let mut feed =
         embedded.feed(["north", "south"].map(|name| (name, rankcast_embed::Start::Oldest))).unwrap();
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok(APPLY);
+    grid.ok(&format!("{APPLY} --give-up south"));
     send(&grid, "source-1", "north");
     while !matches!(recv(&mut feed).await, (name, Delivery::State(StreamState::Silent)) if name == "south") {}
     while !matches!(recv(&mut feed).await.1, Delivery::Batch { .. }) {}

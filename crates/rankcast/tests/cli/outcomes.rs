@@ -376,7 +376,7 @@ async fn a_request_that_was_committed_before_a_rename_is_not_called_not_sent() {
     let grid = Grid::running();
     grid.pipe("publish source-1 --id ems --timeout 50s", b"first");
     grid.edit("topology.toml", "name = \"north\"", "name = \"east\"");
-    grid.ok("topology apply --yes --all --wait 50s");
+    grid.ok("topology apply --yes --give-up north --all --wait 50s");
     grid.publish("second");
     let outcome = client(&grid).await.outcome("", "ems", 1).await;
     assert!(matches!(outcome, Ok(rankcast_client::Outcome::Unknown { .. })), "{outcome:?}");
@@ -474,7 +474,7 @@ async fn even_if_a_restart_of_the_log_makes_that_the_writer_again() {
     grid.kill(&format!("{keepers} standby-1"));
     keepers.split(' ').for_each(|keeper| fs::remove_dir_all(grid.path(keeper).join("data")).unwrap());
     grid.start(keepers);
-    grid.ok("log restart north --yes --wait 2s");
+    grid.ok("log restart north --yes --give-up north --wait 2s");
     grid.pipe("publish source-1 --timeout 50s", b"other");
     commit(&mut new).await;
 }

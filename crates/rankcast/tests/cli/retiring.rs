@@ -8,7 +8,7 @@ use crate::{
     reshaping::delete,
 };
 
-const ORDER: &str = "log restart north --yes --wait 0s";
+const ORDER: &str = "log restart north --yes --give-up north --wait 0s";
 const APPLY: &str = "topology apply --yes --all --wait 50s";
 
 /// Puts two keepers under new names in `topology.toml`.
@@ -161,7 +161,7 @@ fn a_source_whose_stream_is_renamed_without_it_stops() {
     replace_two_keepers(&grid);
     grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
     remove_the_source(&grid);
-    grid.ok("topology apply --yes --wait 0s");
+    grid.ok("topology apply --yes --give-up north --wait 0s");
     is_dismissed(&grid);
 }
 
@@ -173,7 +173,7 @@ fn a_source_whose_stream_is_deleted_with_all_its_nodes_stops() {
     replace(&grid, "source", &[("standby-1", "fresh-4", 17404)]);
     remove_the_source(&grid);
     grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
-    grid.ok("topology apply --yes --wait 0s");
+    grid.ok("topology apply --yes --give-up north --wait 0s");
     start_with_the_last_version(&mut grid, "fresh-1 fresh-2 fresh-3 fresh-4");
     grid.ok(APPLY);
     is_dismissed(&grid);
@@ -181,7 +181,7 @@ fn a_source_whose_stream_is_deleted_with_all_its_nodes_stops() {
 
 /// Signs in `desk`, with the era that `sign` asks for.
 fn sign_an_order(grid: &Grid, desk: &str) {
-    let (file, sign) = (format!("{desk}/topology.toml"), format!("topology sign {desk}"));
+    let (file, sign) = (format!("{desk}/topology.toml"), format!("topology sign {desk} --give-up north"));
     let refusal = grid.run(&sign, b"").err;
     if let Some((_, era)) = refusal.split_once("Set `") {
         grid.edit(&file, "era = 1", era.split('`').next().unwrap());
@@ -203,9 +203,8 @@ fn a_fork_is_healed_on_the_side_that_the_other_gave_up() {
     sign_an_order(&grid, "bob");
     grid.write("topology.toml", ours.replace("\nt = 4", "\nt = 3"));
     grid.ok("topology apply --yes --wait 0s");
-    grid.edit("topology.toml", "era = 0", "era = 80");
-    grid.ok("topology sign --merge bob/topology.signed");
-    let report = grid.ok("topology apply --yes --wait 0s");
+    grid.ok("topology sign --merge bob/topology.signed --give-up north");
+    let report = grid.ok("topology apply --yes --give-up north --wait 0s");
     assert!(report.contains("! node source-1 is added anew"), "{report}");
 }
 
@@ -223,9 +222,9 @@ fn a_source_that_a_merge_removes_with_its_keepers_does_not_go_on() {
     sign_an_order(&grid, "bob");
     grid.write("topology.toml", ours.replace("\nt = 4", "\nt = 3"));
     grid.ok(APPLY);
-    grid.write("topology.toml", theirs.replace("era = 0", "era = 80"));
-    grid.ok("topology sign --merge bob/topology.signed");
-    grid.ok("topology apply --yes --wait 0s");
+    grid.write("topology.toml", theirs);
+    grid.ok("topology sign --merge bob/topology.signed --give-up north");
+    grid.ok("topology apply --yes --give-up north --wait 0s");
     let has_it = || {
         fs::read(grid.path("keeper-3/topology.signed")).ok() == fs::read(grid.path("topology.signed")).ok()
     };
@@ -241,7 +240,7 @@ fn a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log() {
     grid.write("bob/topology.toml", grid.read("topology.toml").replace("era = 0", "era = 1"));
     sign_an_order(&grid, "bob");
     grid.write("topology.toml", grid.read("bob/topology.toml"));
-    grid.ok("topology sign --merge bob/topology.signed");
+    grid.ok("topology sign --merge bob/topology.signed --give-up north");
     let era = |file| {
         *rankcast_node::folder::read_topology(&grid.path(file))
             .unwrap()

@@ -13,7 +13,10 @@ fn a_revoked_sources_batches_are_delivered_until_operators_expire_them() {
     grid.ok("keygen node source-1");
     grid.edit("topology.toml", &old, &key("keygen show source-1"));
     grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{old}']"));
-    assert!(grid.ok("topology apply --yes --wait 0s").contains("still delivers what was committed"));
+    assert!(
+        grid.ok("topology apply --yes --deliver-revoked --wait 0s")
+            .contains("still delivers what was committed")
+    );
     eventually("the version to spread", || grid.ok("status receiver-2").contains("topology version 2"));
     grid.ok("takeover standby-1");
     grid.publish("later");
@@ -29,7 +32,6 @@ fn a_revoked_sources_batches_are_delivered_until_operators_expire_them() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a script's `--yes` leaves a thief's batches to be delivered")]
 fn a_script_must_say_what_becomes_of_a_revoked_sources_batches() {
     let mut grid = Grid::new();
     grid.start("monitor");
@@ -37,6 +39,7 @@ fn a_script_must_say_what_becomes_of_a_revoked_sources_batches() {
         ["show", "rotate"].map(|verb| grid.ok(&format!("keygen {verb} source-1")).trim().to_owned());
     grid.edit("topology.toml", &old, &new);
     grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{old}']"));
-    let is_applied = grid.run("topology apply --yes --wait 0s", b"").status.success();
-    assert!(!is_applied, "known bug: a script's `--yes` leaves a thief's batches to be delivered");
+    grid.fails("topology apply --yes --give-up north --wait 0s", "add `--deliver-revoked`");
+    assert!(grid.ok("status monitor").contains("topology version 1"));
+    grid.ok("topology apply --yes --deliver-revoked --wait 0s");
 }

@@ -115,7 +115,24 @@ fn apply_fails_while_a_writer_and_its_keepers_may_go_on_under_the_earlier_key() 
     grid.kill("source-1 keeper-1 keeper-2");
     let [old, new] = ["show", "rotate"].map(|verb| grid.ok(&format!("keygen {verb} receiver-2")));
     grid.edit("topology.toml", old.trim(), new.trim());
-    grid.fails("topology apply --yes --wait 1s", "under its earlier key");
+    grid.is_not_in_effect("topology apply --yes --wait 1s", "under its earlier key");
     grid.start("source-1 keeper-1 keeper-2");
     grid.ok(APPLY);
+}
+
+/// A writer beyond a cut might go on under a key of its own side's, which the new reader would lack.
+#[test]
+fn a_new_reader_is_admitted_only_once_the_writer_has_its_version() {
+    let mut grid = Grid::running();
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ntakes = []\n");
+    seal(&grid);
+    grid.kill("source-1 standby-1");
+    grid.edit("topology.toml", "takes = []\n", "");
+    for wait in ["1s", "0s", "1s"] {
+        grid.is_not_in_effect(&format!("topology apply --yes --wait {wait}"), "stream north");
+    }
+    grid.start("source-1 standby-1");
+    grid.ok(APPLY);
+    grid.publish("a");
+    grid.delivers("receiver-2", "a");
 }

@@ -10,6 +10,8 @@ use crate::{
 
 const APPLY: &str = "topology apply --yes --all --wait 50s";
 const APPLY_NOW: &str = "topology apply --yes --wait 0s";
+/// The operator heeds no refusal, and gives up the stream under either spelling.
+const HEEDLESS: &str = "--give-up north,nort";
 
 /// A deployment that has only ever had this format, with its monitor running.
 fn monitor_at(format: u8) -> Grid {
@@ -28,7 +30,7 @@ fn monitor_at(format: u8) -> Grid {
 fn sign_and_correct(grid: &Grid, slip: impl Fn(&Grid)) {
     let draft = grid.read("topology.toml");
     slip(grid);
-    grid.ok("topology sign");
+    grid.ok(&format!("topology sign {HEEDLESS}"));
     grid.write("topology.toml", draft);
 }
 
@@ -51,7 +53,7 @@ fn a_corrected_slip_costs_no_batch_and_no_node() {
         misspell(grid);
         delete(grid, "\"receiver-1\"");
     });
-    grid.ok("topology sign");
+    grid.ok(&format!("topology sign {HEEDLESS}"));
     grid.fails(APPLY_NOW, "stream north would be added anew");
     go_back(&grid);
     // No number is signed twice, and an order need not skip one.
@@ -135,8 +137,8 @@ fn add_stream(grid: &Grid, file: &str, name: &str) {
     grid.write(file, text);
 }
 
-/// What the merge of a fork says, if the side in force has added the stream `south`, and bob's has done this.
-fn merge_with_a_new_stream(format: u8, desk: &str, at_bob: impl Fn(&Grid, &str)) -> String {
+/// The side in force has added the stream `south`, and bob's has done this. Both files then have both changes.
+fn fork_with_a_new_stream(format: u8, at_bob: impl Fn(&Grid, &str)) -> Grid {
     let grid = monitor_at(format);
     second_desk(&grid);
     add_stream(&grid, "topology.toml", "south");
@@ -145,16 +147,16 @@ fn merge_with_a_new_stream(format: u8, desk: &str, at_bob: impl Fn(&Grid, &str))
     grid.ok("topology sign bob");
     at_bob(&grid, "topology.toml");
     grid.write("bob/topology.toml", grid.read("topology.toml"));
-    let other = if desk == "bob" { "." } else { "bob" };
-    grid.ok(&format!("topology sign {desk} --merge {other}/topology.signed"))
-        + &grid.ok(&format!("{APPLY_NOW} --via monitor {desk}"))
+    grid
 }
 
 #[test]
 fn a_merge_from_either_side_keeps_a_stream_that_one_has_added() {
     for (format, desk) in [(7, "."), (7, "bob"), (6, "."), (6, "bob")] {
-        let report =
-            merge_with_a_new_stream(format, desk, |grid, file| grid.edit(file, "rate = 2000", "rate = 1000"));
+        let grid = fork_with_a_new_stream(format, |grid, file| grid.edit(file, "rate = 2000", "rate = 1000"));
+        let other = if desk == "bob" { "." } else { "bob" };
+        let report = grid.ok(&format!("topology sign {desk} --merge {other}/topology.signed"))
+            + &grid.ok(&format!("{APPLY_NOW} --via monitor {desk}"));
         assert!(!report.contains("anew"), "{report}");
     }
 }
@@ -233,10 +235,18 @@ fn a_merge_that_keeps_the_other_sides_new_stream_excuses_no_slip_of_its_own_side
 }
 
 #[test]
-#[should_panic(expected = "known bug: both streams have one id")]
-fn a_merge_keeps_the_streams_that_each_side_has_added() {
-    let report = merge_with_a_new_stream(6, "bob", |grid, file| add_stream(grid, file, "west"));
-    assert!(!report.contains("starts anew"), "known bug: both streams have one id");
+fn a_merge_gives_up_the_streams_that_each_side_has_added_only_if_both_are_named() {
+    let grid = fork_with_a_new_stream(7, |grid, file| add_stream(grid, file, "west"));
+    let (merge, signed) =
+        ("topology sign bob --merge topology.signed", || fs::read(grid.path("bob/topology.signed")).unwrap());
+    let before = signed();
+    for flags in ["", " --give-up south", " --give-up north,west"] {
+        grid.fails(&format!("{merge}{flags}"), "add `--give-up south,west`");
+    }
+    assert!(signed() == before);
+    grid.ok(&format!("{merge} --give-up south,west"));
+    grid.fails(&format!("{APPLY_NOW} --via monitor bob"), "add `--give-up south`");
+    grid.ok(&format!("{APPLY_NOW} --via monitor bob --give-up south"));
 }
 
 #[test]
@@ -244,7 +254,7 @@ fn a_machine_that_has_never_seen_a_slip_does_not_let_it_through() {
     let grid = monitor_at(6);
     second_desk(&grid);
     sign_and_correct(&grid, misspell);
-    grid.ok("topology sign");
+    grid.ok(&format!("topology sign {HEEDLESS}"));
     fs::copy(grid.path("topology.signed"), grid.path("bob/topology.signed")).unwrap();
     grid.fails("topology apply bob --via monitor --yes --wait 0s", "stream north would be added anew");
 }
@@ -254,11 +264,12 @@ fn a_merge_with_the_slip_says_that_it_was_meant_and_excuses_no_other() {
     for format in [6, 7] {
         let grid = monitor_at(format);
         sign_and_correct(&grid, misspell);
-        grid.ok("topology sign --merge history/topology-2.signed");
+        grid.ok(&format!("topology sign --merge history/topology-2.signed {HEEDLESS}"));
         sign_and_correct(&grid, |grid| delete(grid, "\"receiver-1\""));
         grid.fails(APPLY_NOW, "node receiver-1 would be added anew");
         grid.ok("topology sign --merge history/topology-4.signed");
-        let report = grid.ok(APPLY_NOW);
+        grid.fails(APPLY_NOW, "stream north: it starts anew");
+        let report = grid.ok(&format!("{APPLY_NOW} --give-up north"));
         assert!(report.contains("! stream north is added anew"), "{report}");
         assert!(report.contains("! node receiver-1 is added anew"), "{report}");
     }
@@ -297,7 +308,7 @@ fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
     for file in ["topology.toml", "topology.signed"] {
         fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
     }
-    let order = "log restart north --topology bob --via monitor --yes --wait 0s";
+    let order = "log restart north --topology bob --via monitor --yes --give-up north --wait 0s";
     assert!(grid.ok(order).contains("From version 2 to 4"));
 }
 

@@ -472,7 +472,7 @@ def test_a_stream_that_is_added_or_renamed_costs_no_open_command_its_answer(grid
     add_stream(grid)
     eventually("the new stream", lambda: "south" in plant.log("rtu"))
     grid.edit('name = "south"', 'name = "west"')
-    grid.ok("topology", "apply", "--via", "monitor", "--yes")
+    grid.ok("topology", "apply", "--via", "monitor", "--yes", "--give-up", "south")
     eventually("its new name", lambda: "west" in plant.log("rtu"))
     rtu.answer(command, TERMINATED)
     assert master.input.read(master.input.read(2)[1])[6] == TERMINATED
@@ -633,7 +633,7 @@ def test_the_history_names_a_revoked_source_for_what_it_committed(grid):
     new = grid.ok("keygen", "rotate", "source-1").strip()
     lines = [line for line in text.replace(old, new).splitlines() if not line.startswith("revoked")]
     (grid / "topology.toml").write_text("\n".join([f'revoked = ["{old}"]', *lines]))
-    grid.ok("topology", "apply", "--yes", "--via", "standby-1")
+    grid.ok("topology", "apply", "--yes", "--deliver-revoked", "--via", "standby-1")
     grid.start("monitor")
     eventually("the record", lambda: grid.run("trace", "monitor", "north/1").returncode == 0)
     assert json.loads(grid.ok("trace", "monitor", "north/1", "--json"))["source"] == "source-1"

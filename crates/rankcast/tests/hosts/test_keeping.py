@@ -79,7 +79,9 @@ def test_no_order_through_a_source_gives_up_what_a_running_keeper_holds(grid: Gr
     order = grid.run("log", "restart", "north", "--yes", "--wait", "0s", "--via", "source-1")
     assert order.returncode and "keeper-3 may be running" in order.stderr, order.stdout
     grid.kill("keeper-3")
-    assert "has begun" in grid.ok("log", "restart", "north", "--yes", "--wait", "30s", "--via", "source-1")
+    restart = ["log", "restart", "north", "--yes", "--wait", "30s", "--via", "source-1"]
+    assert "--give-up north" in grid.run(*restart).stderr
+    assert "has begun" in grid.ok(*restart, "--give-up", "north")
 
 
 def test_no_order_through_a_source_gives_up_a_keeper_whose_links_have_flapped(grid: Grid) -> None:

@@ -91,7 +91,7 @@ def test_a_receiver_logs_a_void_for_batches_that_were_lost_with_the_keepers_disk
     for keeper in LOG[:3]:
         shutil.rmtree(grid / keeper / "data")
     grid.start(*LOG, "relay-1")
-    grid.ok("log", "restart", "north", "--yes", "--wait", "0s")
+    grid.ok("log", "restart", "north", "--yes", "--give-up", "north", "--wait", "0s")
     eventually("the order", lambda: log_has(grid, 2))
     grid.publish("next")
     grid.start("receiver-1")

@@ -324,21 +324,6 @@ fn a_change_of_groups_beyond_a_fork_holds_up_only_groups_batches_and_only_from_m
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: it was signed before the group changed")]
-fn a_batch_that_is_numbered_just_as_the_log_halts_goes_to_its_group_as_at_the_commit() {
-    let mut grid = Grid::new(with_east(sample(Format::Six), "x").mesh());
-    let frozen = ["s-k1", "s-k2"].map(|name| grid.id(name));
-    frozen.into_iter().for_each(|keeper| grid.world.pause(keeper));
-    grid.offer("s", 1, &["east"], None);
-    grid.apply(with_east(sample(Format::Six), "y").after(&grid.mesh));
-    grid.wait(10);
-    frozen.into_iter().for_each(|keeper| grid.world.resume(keeper));
-    let got = grid.read(grid.id("y"));
-    assert_eq!(got.len(), 1);
-    assert!(got == ["Batch"], "known bug: it was signed before the group changed");
-}
-
 /// One side of a fork adds 400 receivers to a group. The other side, two relays away, gives the first
 /// of their ids to `other`. Both sides have `near`, which is in the group. Returns the grid, `other` and `near`.
 fn beyond_a_fork_that_enlarged_a_group(sealed: bool) -> (Grid, [NodeId; 2]) {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use rankcast_sim::Conditions;
-use rankcast_topology::{Mesh, Role, Sample, SecretKey};
+use rankcast_topology::{
+    Mesh, Role, Sample, SecretKey,
+    draft::{ANY_RUN, Order},
+};
 use rankcast_wire::{Counter, Event, api::Answer};
 
 use crate::rig::{Rig, two_paths};
@@ -214,4 +217,27 @@ fn a_source_that_the_far_side_has_revoked_or_overtaken_acknowledges_nothing_unti
         assert_eq!(acknowledged(&mut rig), 10);
         rig.drain();
     }
+}
+
+/// Their numbers could overlap by chance, so neither side may go on once it knows of the other.
+#[test]
+fn a_writer_stops_when_it_meets_another_order_for_its_era_and_the_merge_begins_a_later_one() {
+    let order = |keepers: &[&str]| {
+        let (mut sample, runs) = (chain(), keepers.iter().map(|&it| (it.into(), ANY_RUN.into())).collect());
+        sample.draft.streams[0].order = Some(Order { era: 1, writer: None, runs, gives_up: true });
+        sample
+    };
+    let (mut rig, theirs) = forked(&[order(&SITE[1..3])], &[order(&SITE[2..])]);
+    let acknowledged = |rig: &mut Rig| {
+        rig.offered.clear();
+        rig.load(200);
+        rig.wait(5000);
+        rig.world.counters(rig.id("s"))[Counter::Acknowledged]
+    };
+    assert_eq!(acknowledged(&mut rig), 0);
+    let merged = chain().draft.sign(Some(&rig.mesh.merged_with(&theirs)), &Sample::key("operator")).unwrap();
+    assert!(merged.streams.values().all(|stream| stream.era == 2));
+    assert!(matches!(rig.apply("m", &merged), Answer::Applied(3)));
+    rig.wait(8000);
+    assert_eq!(acknowledged(&mut rig), 10);
 }
