@@ -268,11 +268,6 @@ impl Feed {
         self.queue.has_recalled_lent()
     }
 
-    /// Makes it go on where it would [end](Self::is_recalled), for a last reader that would take that for a lost receiver.
-    pub fn keep_lent(&mut self) {
-        self.queue.keep_lent();
-    }
-
     /// Ends the feed. Its receiver's receipts wait for its reader until the result is dropped.
     pub fn hold_place(&mut self) -> impl Send + use<> {
         self.queue.interrupt();

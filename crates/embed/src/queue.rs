@@ -38,8 +38,6 @@ struct Shared {
     entries: VecDeque<(u64, Entry)>,
     /// Those that have been taken, and are still on their way to the reader.
     lent: VecDeque<Lent>,
-    /// Whether those stay as they are, though they must no longer be handed on.
-    keeps_lent: bool,
     turns: u64,
     /// How often any stream's ties have changed.
     tie_changes: u64,
@@ -181,10 +179,6 @@ impl Queue {
         self.lock().recalled.last().copied()
     }
 
-    pub fn keep_lent(&self) {
-        self.lock().keeps_lent = true;
-    }
-
     pub fn has_recalled_lent(&self) -> bool {
         matches!(self.lock().ended, Some(End::Recalled))
     }
@@ -267,7 +261,7 @@ impl Shared {
     /// Hands out none of a stream's batches below this number.
     fn recall_below(&mut self, stream: usize, floor: Seq) {
         let first_lent = self.lent.iter().filter(|lent| lent.stream == stream).find_map(|lent| lent.seq);
-        if first_lent.is_some_and(|seq| seq < floor) && !self.keeps_lent {
+        if first_lent.is_some_and(|seq| seq < floor) {
             self.entries.clear();
             self.ended = Some(End::Recalled);
         }

@@ -54,6 +54,12 @@ pub async fn open(
     if owner.is_none() && first.holder.is_some() {
         return Err(Status::invalid_argument("Subscribe keeps no positions: call Consume"));
     }
+    if first.window_bytes > 0 && !first.ended {
+        return Err(Status::invalid_argument(
+            "`window_bytes` needs `ended` too, or batches could expire unnoticed in the window. Set it, and at a reply that \
+             has `ended`, drop what is unread and subscribe again. Upgrade any client library of release 0.5.0",
+        ));
+    }
     let consuming = owner.map(|owner| Consuming::open(node, owner, &mut first)).transpose()?;
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
     let options = FeedOptions {
@@ -62,11 +68,8 @@ pub async fn open(
         omit_unvouched: !first.all_gaps,
         waited: Duration::from_millis(first.waited_ms.into()),
     };
-    let mut feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
+    let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
         .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
-    if !first.ended {
-        feed.keep_lent();
-    }
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
@@ -84,7 +87,6 @@ pub async fn open(
         all_gaps: first.all_gaps,
         passed: first.passed,
         end: None,
-        may_linger: first.ended,
         is_cut_short: false,
         owed,
         heard_us: first.clock_us,
@@ -118,9 +120,8 @@ struct Call {
     passed: bool,
     /// What ends the call, once the events before it have been sent.
     end: Option<Status>,
-    /// Whether it can stay open once its feed has ended, so that receipts still wait for a reader that is busy.
-    may_linger: bool,
-    /// Whether its feed has ended while the client had unread batches.
+    /// Whether its feed has ended while the client had unread batches. The call then stays open, so that receipts still
+    /// wait for a reader that is busy.
     is_cut_short: bool,
     /// Whether a request waits for a reply.
     owed: bool,
@@ -154,7 +155,7 @@ impl Call {
         self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
         self.end.clone().map_or(Ok(()), Err)?;
         self.take_requests(context)?;
-        if self.is_cut_short && self.may_linger {
+        if self.is_cut_short {
             return Poll::Pending;
         }
         // A client with no window need send nothing more, so only the call's going on can show that it is there.
@@ -232,7 +233,7 @@ impl Call {
     fn end_with(&mut self, end: Status) -> Result<proto::SubscribeReply, Status> {
         self.is_cut_short =
             end.code() == Code::Unavailable && self.window.as_ref().is_some_and(|it| it.used > 0);
-        if self.is_cut_short && self.may_linger {
+        if self.is_cut_short {
             return Ok(proto::SubscribeReply { ended: end.message().into(), ..Default::default() });
         }
         Err(end)
@@ -378,7 +379,7 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
         Delivery::Gap { seqs, cause, notice } => {
             let (diverged, passed) = (cause == GapCause::Diverged, cause == GapCause::Passed);
             let ambiguous = cause == GapCause::Ambiguous;
-            // Clients of release 0.4.0 end on any other cause.
+            // Clients know only these two causes, and tell the others apart by the flags.
             let cause = match cause {
                 GapCause::Expired | GapCause::Unvouched | GapCause::Passed | GapCause::Ambiguous => {
                     gap::Cause::Expired

@@ -242,27 +242,23 @@ async fn a_bare_position_is_refused_though_the_batch_before_it_was_only_waiting_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_client_that_knows_no_recall_keeps_its_call_when_its_unread_batches_are_expired() {
-    use rankcast_client::proto::{self, event, rankcast_client::RankcastClient};
+async fn a_client_that_reads_ahead_must_hear_when_its_unread_batches_are_expired() {
+    use rankcast_client::proto::{self, rankcast_client::RankcastClient};
     let grid = Grid::running();
     grid.publish("a");
     let starts = vec![Start::Oldest("north".into()).into()];
-    let first = proto::SubscribeRequest { starts, window_bytes: 1 << 20, ..Default::default() };
+    let deaf = proto::SubscribeRequest { starts, window_bytes: 1 << 20, ..Default::default() };
     let mut stub = RankcastClient::new(crate::outcomes::channel(&grid, "receiver-1/api.sock").await);
-    let mut replies = stub.subscribe(tokio_stream::once(first)).await.unwrap().into_inner();
-    let mut await_batch = async |seq| {
-        let is_it =
-            |it: &proto::Event| matches!(&it.kind, Some(event::Kind::Batch(batch)) if batch.seq == seq);
-        while !timeout(PATIENCE, replies.message()).await.unwrap().unwrap().unwrap().events.iter().any(is_it)
-        {
-        }
-    };
-    await_batch(1).await;
+    let refused = stub.subscribe(tokio_stream::once(deaf.clone())).await.unwrap_err();
+    assert!(refused.code() == tonic::Code::InvalidArgument && refused.message().contains("`ended`"));
+    let first = tokio_stream::once(proto::SubscribeRequest { ended: true, ..deaf });
+    let mut replies = stub.subscribe(first).await.unwrap().into_inner();
+    let mut reply = async || timeout(PATIENCE, replies.message()).await.unwrap().unwrap().unwrap();
+    while !reply().await.events.iter().any(|it| matches!(it.kind, Some(proto::event::Kind::Batch(_)))) {}
     eventually("the order", || {
         grid.run("log expire north --before 2 --yes --all --wait 50s", b"").status.success()
     });
-    grid.publish("b");
-    await_batch(2).await;
+    while reply().await.ended.is_empty() {}
 }
 
 #[tokio::test(flavor = "multi_thread")]
