@@ -143,7 +143,7 @@ impl Client {
     /// A receiver's consumer of this name, if it has one.
     pub async fn consumer(&mut self, name: &str) -> Result<Option<proto::Consumer>, Error> {
         match self.0.get_consumer(proto::ConsumerName { name: name.into() }).await {
-            Err(status) if matches!(status.code(), Code::NotFound | Code::Unimplemented) => Ok(None),
+            Err(status) if status.code() == Code::NotFound => Ok(None),
             reply => Ok(Some(reply?.into_inner())),
         }
     }

@@ -136,8 +136,8 @@ pub(crate) struct StreamClock(Arc<Mutex<Readings>>);
 
 #[derive(Debug, Default)]
 struct Readings {
-    /// A source of release 0.4.0 names no clock, and shows its own.
-    id: Option<u64>,
+    /// The clock that they are of.
+    id: u64,
     /// The first, and then the best of each round.
     best: VecDeque<Reading>,
     round_began: Duration,
@@ -163,11 +163,11 @@ impl StreamClock {
         own.found.extend(pause.map(|pause| (pause, now())));
     }
 
-    /// Takes a reading that has just come, with whether it `opens` a call.
-    pub(crate) fn hear(&self, id: Option<u64>, shown_us: u64, opens: bool, now: Duration) {
+    /// Takes a reading that has just come.
+    pub(crate) fn hear(&self, id: u64, shown_us: u64, now: Duration) {
         let (mut own, reading) =
             (self.lock(), Reading { shown: Duration::from_micros(shown_us), heard: now });
-        if std::mem::replace(&mut own.id, id) != id || (opens && id.is_none()) {
+        if std::mem::replace(&mut own.id, id) != id {
             own.best.clear();
         }
         let mut found = std::mem::take(&mut own.found);
@@ -224,7 +224,7 @@ mod tests {
 
     /// Has `clock` hear of a stream clock that is `ahead` of ours, twice a second through these milliseconds.
     fn hear(clock: &StreamClock, id: u64, ahead: u64, through: std::ops::Range<u64>) {
-        through.step_by(500).for_each(|now| clock.hear(Some(id), (ahead + now) * 1000, false, ms(now)));
+        through.step_by(500).for_each(|now| clock.hear(id, (ahead + now) * 1000, ms(now)));
     }
 
     #[test]
@@ -253,7 +253,7 @@ mod tests {
         clock.lock().pauses.wall -= ms(30_000);
         clock.look();
         let made = now();
-        clock.hear(Some(1), 90_000_000, true, made + ms(200));
+        clock.hear(1, 90_000_000, made + ms(200));
         assert!(clock.stamp(made) > Some(89_000_000) && clock.stamp(before) < Some(60_000_000));
     }
 

@@ -23,7 +23,7 @@ pub fn with_positions(
     readings: Vec<proto::Reading>,
 ) -> Vec<(Position, Vec<Reading>)> {
     let (me, mut by_stream) = (receiver_id(node), HashMap::<_, Vec<_>>::new());
-    // A receiver of release 0.5.0 gave no id.
+    // A plain gRPC client may leave the id out.
     for reading in readings.into_iter().filter(|it| it.receiver.is_empty() || it.receiver == me) {
         by_stream.entry(reading.stream.to_lowercase()).or_default().push(reading);
     }

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use crate::proto::WaitReply;
 
-/// Their names, each with its badge unless the source is of release 0.5.0.
+/// Their names, each with its badge.
 #[derive(Clone)]
 pub(super) struct Receivers {
-    names: HashMap<String, Option<u64>>,
+    names: HashMap<String, u64>,
     badges: HashSet<u64>,
 }
 
@@ -16,13 +16,13 @@ impl Receivers {
         Self::new(lacking(reply))
     }
 
-    fn new<'a>(receivers: impl Iterator<Item = (&'a String, Option<u64>)>) -> Self {
+    fn new<'a>(receivers: impl Iterator<Item = (&'a String, u64)>) -> Self {
         let names: HashMap<_, _> = receivers.map(|(name, badge)| (name.clone(), badge)).collect();
-        Self { badges: names.values().flatten().copied().collect(), names }
+        Self { badges: names.values().copied().collect(), names }
     }
 
-    fn has(&self, (name, badge): (&String, Option<u64>)) -> bool {
-        self.names.contains_key(name) || badge.is_some_and(|badge| badge != 0 && self.badges.contains(&badge))
+    fn has(&self, (name, badge): (&String, u64)) -> bool {
+        self.names.contains_key(name) || badge != 0 && self.badges.contains(&badge)
     }
 
     /// Takes the answer to a question about these receivers. Two sources' answers may overlap, and come in either order,
@@ -31,12 +31,11 @@ impl Receivers {
         let (lacked, asked) =
             (Self::lacking_in(earlier), self.names.iter().map(|(name, &badge)| (name, badge)));
         let confirmed = Self::new(asked.filter(|&it| !lacked.has(it)));
-        let (names, badges): (Vec<_>, Vec<_>) = lacking(&reply)
+        (reply.lacking, reply.badges) = lacking(&reply)
             .filter(|&it| !confirmed.has(it))
             .map(|(name, badge)| (name.clone(), badge))
             .unzip();
-        (reply.lacking, reply.badges) = (names, badges.into_iter().flatten().collect());
-        reply.replies.retain(|reply| !confirmed.has((&reply.receiver, None)));
+        reply.replies.retain(|reply| !confirmed.names.contains_key(&reply.receiver));
         let left_out: HashSet<_> = earlier.left_out.iter().chain(&reply.left_out).collect();
         reply.left_out = reply.lacking.iter().filter(|it| left_out.contains(it)).cloned().collect();
         reply.confirmed = reply.lacking.is_empty();
@@ -44,8 +43,9 @@ impl Receivers {
     }
 }
 
-fn lacking(reply: &WaitReply) -> impl Iterator<Item = (&String, Option<u64>)> {
-    reply.lacking.iter().enumerate().map(|(at, name)| (name, reply.badges.get(at).copied()))
+fn lacking(reply: &WaitReply) -> impl Iterator<Item = (&String, u64)> {
+    // A receiver that is lacking must never pass for confirmed, whatever else the reply leaves out.
+    reply.lacking.iter().zip(reply.badges.iter().copied().chain(std::iter::repeat(0)))
 }
 
 #[cfg(test)]
@@ -64,7 +64,5 @@ mod tests {
     fn only_a_receiver_that_another_answer_confirmed_is_dropped_from_those_lacking() {
         let asked = Receivers::lacking_in(&answer(&["a", "b"], &[1, 2]));
         assert_eq!(asked.merge(&answer(&["b"], &[2]), answer(&["a2", "b2"], &[1, 2])), answer(&["b2"], &[2]));
-        let without_badges = Receivers::lacking_in(&answer(&["a", "b"], &[]));
-        assert_eq!(without_badges.merge(&answer(&["b"], &[]), answer(&["a", "B"], &[])), answer(&["B"], &[]));
     }
 }

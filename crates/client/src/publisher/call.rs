@@ -124,8 +124,8 @@ impl Call {
     pub(super) async fn hear(&mut self) -> Result<Heard, Error> {
         if self.outcomes.len() == 0 {
             let reply = self.replies.next().await?;
-            if let Some(shown) = reply.clock_us {
-                self.clock.hear(reply.clock_id, shown, reply.opened.is_some(), clock::now());
+            if let Some((id, shown)) = reply.clock_id.zip(reply.clock_us) {
+                self.clock.hear(id, shown, clock::now());
             }
             if let Some(opened) = reply.opened {
                 let gap = Duration::from_micros(reply.bundle_us.into());

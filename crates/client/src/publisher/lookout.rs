@@ -11,7 +11,7 @@ use crate::{Client, Endpoint, Error, proto};
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 /// A source that has just started waits for twice as long before it takes over by itself.
 const RETRY: Duration = Duration::from_millis(500);
-/// For a node that refuses the call, as one of another stream or of release 0.4.0 does.
+/// For a node that refuses the call, as one of another stream does.
 const RETRY_REFUSED: Duration = Duration::from_secs(30);
 
 /// So many takeovers can wait for an idle publisher to look.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{Error, Kind, Start, State, clock, proto::LastBatch};
 
-/// A stream with no state by then is silent. A node says so itself after 3 s, unless it is old or cannot be heard.
+/// A stream with no state by then is silent. A node says so itself after 3 s, unless it cannot be heard.
 const TO_FIRST_STATE: Duration = Duration::from_millis(3100);
 /// A reader that was away finds its replies in this time.
 const GRACE: Duration = Duration::from_millis(150);

@@ -126,7 +126,6 @@ impl Run {
             Code::Aborted if rank < state.rank => Error::Unavailable(status.message().into()),
             // Rule 3.
             Code::Aborted => Error::Refused(state.replaced.get_or_insert(status.message().into()).clone()),
-            Code::Unimplemented => Error::Refused("this receiver keeps no consumers; upgrade it".into()),
             _ => status.into(),
         }
     }

@@ -18,8 +18,8 @@ pub(super) struct Standings(BTreeMap<String, Standing>);
 struct Standing {
     reported: Option<i32>,
     told: Option<i32>,
-    /// When its lease ends. An older node gives none.
-    lease: Option<Duration>,
+    /// When its lease ends.
+    lease: Duration,
     doubted: Option<Duration>,
 }
 
@@ -29,14 +29,14 @@ impl Standings {
     }
 
     pub fn renew(&mut self, lease: proto::Lease) {
-        self.0.entry(lease.stream).or_default().lease = Some(Duration::from_micros(lease.until_us));
+        self.0.entry(lease.stream).or_default().lease = Duration::from_micros(lease.until_us);
     }
 
     /// Whether the node has reported the stream's source as heard, under a lease that still runs.
     pub fn is_heard(&self, stream: &str, now: Duration) -> bool {
         self.0.get(stream).is_some_and(|standing| {
             standing.reported.is_some_and(|state| state != SILENT)
-                && standing.lease.is_none_or(|end| now < end)
+                && now < standing.lease
         })
     }
 
@@ -67,7 +67,7 @@ impl Standings {
     pub fn take_news(&mut self, now: Duration) -> Option<proto::Event> {
         self.0.iter_mut().find_map(|(stream, standing)| {
             let state = standing.reported.filter(|&state| Some(state) != standing.told)?;
-            (state == SILENT || standing.lease.is_none_or(|end| now < end))
+            (state == SILENT || now < standing.lease)
                 .then(|| standing.tell(stream, state))
         })
     }
@@ -79,7 +79,7 @@ impl Standings {
 
     /// When a stream's lease ends.
     pub fn lease(&self, stream: &str) -> Option<Duration> {
-        self.0.get(stream)?.lease
+        Some(self.0.get(stream)?.lease)
     }
 
     /// Whether every lease that the reader relies on still runs.
@@ -96,7 +96,7 @@ impl Standings {
 impl Standing {
     /// The lease's end, unless the reader already takes the stream for silent.
     fn relied_on(&self) -> Option<Duration> {
-        self.lease.filter(|_| self.reported.is_some() && self.told != Some(SILENT))
+        Some(self.lease).filter(|_| self.reported.is_some() && self.told != Some(SILENT))
     }
 
     fn deadline(&self) -> Option<Duration> {
@@ -166,13 +166,5 @@ mod tests {
         assert_eq!(look(&mut standings, 9300), (None, true));
         renew(&mut standings, 12_000);
         assert_eq!(look(&mut standings, 9400), (Some(LIVE), true));
-    }
-
-    #[test]
-    fn a_node_that_gives_no_leases_is_believed() {
-        let mut standings = Standings::default();
-        standings.report("north".into(), LIVE);
-        assert_eq!(look(&mut standings, 60_000), (Some(LIVE), true));
-        assert_eq!(standings.deadline(), None);
     }
 }
