@@ -139,6 +139,11 @@ impl Batch {
         self.mark.set_taken(self.seq, is_taken);
     }
 
+    /// For a consumer: whether an earlier run of it may have had this batch. If not, none has, at any listed receiver.
+    pub fn may_repeat(&self) -> bool {
+        self.mark.may_repeat(self.seq)
+    }
+
     fn read(batch: proto::Batch, clock: Duration) -> Self {
         let proto::Batch { seq, payload, publisher, request, valid_for_ms, age, stale, header, .. } = batch;
         let valid_for = valid_for_ms.map(|ms| Duration::from_millis(ms.into()));

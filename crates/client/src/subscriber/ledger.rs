@@ -181,6 +181,10 @@ impl Mark {
     pub fn set_taken(&self, seq: u64, is_taken: bool) {
         self.0.iter().for_each(|page| lock(page).set_taken(seq, is_taken));
     }
+
+    pub(crate) fn may_repeat(&self, seq: u64) -> bool {
+        self.0.as_ref().is_some_and(|page| lock(page).first_new.is_none_or(|first| seq < first))
+    }
 }
 
 impl PartialEq for Mark {

@@ -221,9 +221,9 @@ async fn a_bare_position_that_the_log_passes_while_its_receiver_is_down_is_refus
     }
 }
 
+/// Nothing shows that the subscriber has not had batch 2, which was published before it began.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known bug: a position beyond the head is taken")]
-async fn a_bare_position_is_refused_though_the_batch_before_it_was_only_waiting_for_its_commit() {
+async fn a_bare_position_beyond_a_batch_that_awaited_its_commit_gets_a_notice_and_every_batch_from_there() {
     let mut grid = Grid::running();
     grid.publish("a");
     let after_a = begun(from_oldest(&grid, ["receiver-1"])).await.positions().next().unwrap().clone();
@@ -236,9 +236,19 @@ async fn a_bare_position_is_refused_though_the_batch_before_it_was_only_waiting_
     sleep(Duration::from_secs(1)).await;
     publisher.send_made_to(None, "b".into(), None, made).await.unwrap().await.unwrap();
     grid.start("receiver-1");
-    while let Ok(event) = timeout(PATIENCE, beyond.next()).await.unwrap() {
-        assert!(matches!(event.kind, Kind::State(_)), "known bug: a position beyond the head is taken");
+    let mut told = Vec::new();
+    while told.len() < 4 {
+        match next(&mut beyond).await {
+            Kind::Begin(at) => {
+                told.push(format!("from {}", at.next));
+                grid.publish("c d");
+            }
+            Kind::Gap { seqs, cause, .. } => told.push(format!("{cause:?} {seqs:?}")),
+            Kind::Batch(batch) => told.push(format!("batch {}", batch.seq)),
+            _ => {}
+        }
     }
+    assert_eq!(told, ["from 3", "Unvouched 3..3", "batch 3", "batch 4"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -203,15 +203,25 @@ async fn a_command_that_ran_before_its_consumer_was_deleted_is_not_reported_as_l
 }
 
 #[test]
-#[should_panic(expected = "known bug: the batch in hand runs twice")]
-fn a_command_runs_once_though_its_consumer_is_killed_before_it_ends() {
-    let grid = running();
-    grid.write("after-a", "");
-    grid.publish("a b");
-    let consumer = spawn(&grid, CONSUME);
-    eventually("the command", || grid.path("held").exists());
-    drop(consumer);
-    fs::remove_file(grid.path("held")).unwrap();
-    grid.ok(&format!("{CONSUME} --count 1"));
-    assert_eq!(acted(&grid), "a b", "known bug: the batch in hand runs twice");
+fn a_command_that_runs_again_after_a_kill_gets_its_number_and_is_told_that_it_may_repeat() {
+    for keeps in ["--consumer c", "--position at"] {
+        let (mut grid, command) = (running(), &format!("subscribe receiver-1 {keeps} --exec ./act"));
+        grid.edit("act", "echo $batch", "echo $batch:$RANKCAST_SEQ:$RANKCAST_MAY_REPEAT");
+        // The receiver is clearly older than the batches.
+        std::thread::sleep(Duration::from_secs(4));
+        grid.publish("a b");
+        assert!(!warns(&grid, command));
+        kill_after(&grid, command, "b");
+        assert!(warns(&grid, command));
+        grid.publish("c");
+        assert!(!warns(&grid, command));
+        assert_eq!(acted(&grid), "a:1:0 b:2:0 b:2:1 c:3:0", "{keeps}");
+        if keeps.starts_with("--consumer") {
+            grid.kill("receiver-1");
+            fs::remove_file(grid.path("receiver-1/consumers")).unwrap();
+            grid.start("receiver-1");
+            grid.ok(&format!("{command} --count 3"));
+            assert_eq!(acted(&grid), "a:1:1 b:2:1 c:3:1");
+        }
+    }
 }

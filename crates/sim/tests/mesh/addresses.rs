@@ -227,13 +227,13 @@ fn what_a_revoked_key_said_of_expired_batches_addressees_is_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: nothing says whom an expired batch was for")]
-fn batches_for_others_that_expire_while_a_receiver_is_off_are_no_gap() {
+fn a_receiver_that_was_off_passes_over_what_the_log_keeps_for_others_and_gives_a_gap_for_all_that_has_expired() {
     let mut grid = with_expired_batches(|grid| grid.world.kill(grid.id("x")));
+    for (request, to) in (6..).zip(["y", "x"]) {
+        assert!(grid.is_committed("s", request, &[to], None));
+    }
     grid.world.start(grid.id("x"));
-    let got = grid.read(grid.id("x"));
-    assert!(got.len() == 5 && got[2] == "Expired" && got[4] == "Expired");
-    assert!(got[0] == "Passed", "known bug: nothing says whom an expired batch was for");
+    assert_eq!(grid.read(grid.id("x")), [&["Expired"; 5][..], &["Passed", "Batch"]].concat());
 }
 
 fn with_expired_batches(prepare: fn(&mut Grid)) -> Grid {

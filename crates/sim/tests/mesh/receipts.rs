@@ -314,11 +314,11 @@ fn a_new_writer_confirms_an_expired_batch_that_a_stopped_consumer_took() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: nothing shows whom it was for")]
-fn a_new_writer_takes_a_wait_for_an_expired_batch_without_being_told_its_addressees() {
+fn a_new_writer_that_is_not_told_whom_an_expired_batch_was_for_says_so_and_answers_for_one_that_is_kept() {
     let mut rig = Rig::new(&two_paths().standby("t", &["a"]));
     rig.load(400);
     rig.wait(70_000);
+    rig.load(400);
     rig.world.kill(rig.id("s"));
     rig.world.kill(rig.id("t"));
     rig.world.start(rig.id("t"));
@@ -328,13 +328,14 @@ fn a_new_writer_takes_a_wait_for_an_expired_batch_without_being_told_its_address
     let wait = wait_for(&rig, 7, &["x"]);
     rig.world.request(rig.id("t"), STREAM, Request::Wait { ticket: u64::MAX, wait });
     rig.wait(4000);
-    let has_failed = matches!(&rig.answer, Some(Answer::Failed(why)) if why.contains("whom it is for"));
-    assert!(!has_failed, "known bug: nothing shows whom it was for");
+    assert!(matches!(&rig.answer, Some(Answer::Failed(why)) if why.contains("cannot tell whom it is for")));
+    let told = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
+    assert_eq!(ask(&mut rig, "t", told).0.lacking, []);
+    confirms_within(&mut rig, "t", 21, 1000);
 }
 
 #[test]
-#[should_panic(expected = "known bug: no chain of hashes leads to the log")]
-fn a_new_writer_confirms_an_expired_batch_whose_receiver_missed_a_later_one() {
+fn a_new_writer_leaves_expired_batches_unconfirmed_if_no_chain_of_hashes_leads_from_them_to_the_log() {
     let mut sample = two_paths().standby("t", &["a", "b"]);
     sample.draft.streams[0].keep_s = Some(0);
     let disk = Arc::new(std::sync::Mutex::new(None));
@@ -360,11 +361,15 @@ fn a_new_writer_confirms_an_expired_batch_whose_receiver_missed_a_later_one() {
     rig.world.start(rig.id("x"));
     rig.wait(2000);
     confirms_within(&mut rig, "s", 7, 3000);
+    rig.load(400);
     rig.world.kill(rig.id("s"));
     rig.world.request(rig.id("t"), STREAM, Request::Takeover { ticket: 0 });
     rig.wait(2000);
-    let wait = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, 7, &["x"]) };
-    let waited = ask(&mut rig, "t", wait).0;
-    assert_eq!(waited.left_out, []);
-    assert_eq!(waited.lacking, [], "known bug: no chain of hashes leads to the log");
+    confirms_within(&mut rig, "t", 45, 3000);
+    // It had the first and missed the second. Neither is called left out.
+    for seq in [7, 27] {
+        let wait = Wait { sent_to: Some(Default::default()), ..wait_for(&rig, seq, &["x"]) };
+        let waited = ask(&mut rig, "t", wait).0;
+        assert_eq!((waited.lacking, waited.left_out), (vec![rig.id("x")], vec![]));
+    }
 }

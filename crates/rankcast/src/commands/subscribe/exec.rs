@@ -32,7 +32,7 @@ impl Sink for Exec {
     }
 
     fn write(&self, records: &[Record], shared: &Shared) -> Result<()> {
-        for Record { event, replier, .. } in records.iter().take_while(|_| !shared.is_stopped()) {
+        for Record { event, may_repeat, replier, .. } in records.iter().take_while(|_| !shared.is_stopped()) {
             let Event { stream, kind: Kind::Batch(batch) } = event else { continue };
             // It is whole before the command starts. A pipe would end short if this process were killed.
             let input = File::from(memfd_create("batch", MemfdFlags::CLOEXEC)?);
@@ -46,6 +46,7 @@ impl Sink for Exec {
                 ("RANKCAST_REQUEST", batch.request.to_string()),
                 ("RANKCAST_AGE_US", batch.age.map(|age| age.as_micros().to_string()).unwrap_or_default()),
                 ("RANKCAST_STALE", u8::from(batch.stale).to_string()),
+                ("RANKCAST_MAY_REPEAT", u8::from(*may_repeat).to_string()),
             ]);
             let ran = match replier {
                 Some(_) => Handle::current().block_on(run_for_reply(command)),

@@ -158,10 +158,10 @@ impl<'a> Pump<'a> {
             && (is_kept || self.args.format == Format::Json);
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
         let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
-        let (as_of, mut fresh_until) = (self.subscriber.as_of(), None);
+        let (as_of, mut fresh_until, mut may_repeat) = (self.subscriber.as_of(), None, false);
         if let Kind::Batch(batch) = &event.kind {
             batch.set_taken(is_wanted);
-            self.repeats.iter_mut().for_each(|repeats| repeats.note(&event.stream, batch, as_of));
+            may_repeat = batch.may_repeat() || self.repeats.as_mut().is_some_and(|it| it.note(&event.stream, batch, as_of));
             let limit =
                 batch.valid_for.into_iter().chain(self.args.max_age).min().filter(|_| !self.args.stale);
             fresh_until =
@@ -174,7 +174,7 @@ impl<'a> Pump<'a> {
         }
         if is_wanted || self.args.format == Format::Json {
             let replier = self.subscriber.consumer().filter(|_| self.args.reply).cloned();
-            let record = Record { event, as_of, after: after.clone(), fresh_until, replier };
+            let record = Record { event, as_of, after: after.clone(), fresh_until, may_repeat, replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
         } else if !matches!(event.kind, Kind::Passed(_)) {

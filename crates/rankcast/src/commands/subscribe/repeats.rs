@@ -50,13 +50,14 @@ impl Repeats {
         }
     }
 
-    /// Takes a batch whose age held `as_of` that time.
-    pub fn note(&mut self, stream: &str, batch: &Batch, as_of: Duration) {
+    /// Takes a batch whose age held `as_of` that time, and returns whether it may be a repeat.
+    pub fn note(&mut self, stream: &str, batch: &Batch, as_of: Duration) -> bool {
         if batch.age.is_some_and(|age| self.found + age < as_of) {
             self.streams.remove(&key(stream));
         } else if self.streams.contains(&key(stream)) {
             self.warn();
         }
+        self.streams.contains(&key(stream))
     }
 
     /// Ends a run whose position has passed the batches that were noted.

@@ -22,6 +22,8 @@ pub struct Record {
     pub after: Option<Position>,
     /// When it turns stale on the same clock, unless stale batches are wanted too.
     pub fresh_until: Option<Duration>,
+    /// Whether an earlier run with the same consumer or position file may have had it.
+    pub may_repeat: bool,
     /// Who answers it, if anyone.
     pub replier: Option<Consumer>,
 }
