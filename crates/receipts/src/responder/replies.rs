@@ -13,7 +13,7 @@ use rankcast_wire::{
 };
 
 use super::{
-    due::Due,
+    due::{Cause, Due},
     retry::{Losses, Patience, Remedy},
 };
 
@@ -73,7 +73,7 @@ impl Replies {
         held.replies.reserve_exact(1);
         held.replies.push(reply);
         if is_wanted {
-            self.due.insert(&held.replies);
+            self.due.insert(&held.replies, Cause::New);
         }
         Answer::Replied { is_new: true, refusal }
     }
@@ -97,7 +97,7 @@ impl Replies {
             [std::mem::replace(&mut self.wanted_from, from), from].map(|it| it.unwrap_or(Seq::MAX));
         if new < old {
             let unsent = self.held.range(new..old).filter(|(_, held)| held.sent.is_none());
-            unsent.for_each(|(_, held)| self.due.insert(&held.replies));
+            unsent.for_each(|(_, held)| self.due.insert(&held.replies, Cause::Held));
         } else if new > old {
             self.due.remove_below(new);
         }
@@ -109,14 +109,14 @@ impl Replies {
         self.held.values_mut().for_each(|held| (held.sent, held.losses) = Default::default());
     }
 
-    /// Sends those again that are overdue, and returns the ones that call for an appeal.
+    /// Sends those sooner or again that are overdue, and returns the ones that call for an appeal.
     pub fn reminded(&mut self, seqs: &Range<Seq>, patience: Patience, now: Time) -> Vec<Reply> {
         let mut hidden = Vec::new();
         for (&seq, held) in self.held.range_mut(seqs.start..seqs.end.max(seqs.start)) {
             let sent = held.sent.filter(|_| !self.due.contains(seq));
             let remedy = sent.map_or(Remedy::Wait, |sent| held.losses.reminded(sent, patience, now));
-            if remedy >= Remedy::Repeat {
-                self.due.insert(&held.replies);
+            if remedy >= Remedy::Repeat || self.due.contains(seq) {
+                self.due.insert(&held.replies, Cause::Overdue);
             }
             hidden.extend(held.replies.iter().filter(|_| remedy == Remedy::Appeal).cloned());
         }
