@@ -334,6 +334,7 @@ fn write_position(position: &Position) -> proto::Position {
 
 fn write_consumer(node: &Handle, consumer: Consumer) -> proto::Consumer {
     let receiver_age_us = node.consumers().age(&consumer).as_micros() as u64;
+    let known_from = node.consumers().known_numbers(&consumer);
     let Consumer { name, owner, positions, connected, holder, holder_born, sent, interrupted, .. } = consumer;
     let [acknowledged, begun] = [true, false]
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
@@ -350,6 +351,7 @@ fn write_consumer(node: &Handle, consumer: Consumer) -> proto::Consumer {
         holder,
         sent,
         receiver_age_us,
+        known_from,
         interrupted,
     }
 }

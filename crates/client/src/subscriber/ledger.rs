@@ -72,8 +72,8 @@ impl Ledger {
         let page = self.page(&event.stream).unwrap_or_else(new);
         lock(&page).give(seqs, origin, history);
         if let Some(batch) = batch {
-            let is_new = |age| lock(&self.repeats).is_new(&event.stream, batch.seq, age);
-            if lock(&page).first_new.is_none() && batch.age.is_some_and(is_new) {
+            let is_new = || lock(&self.repeats).is_new(&event.stream, batch.seq, batch.age);
+            if lock(&page).first_new.is_none() && is_new() {
                 lock(&page).first_new = Some(batch.seq);
             }
             batch.mark = Mark(Some(page));

@@ -35,6 +35,8 @@ struct Handover {
     /// See [`proto::Consumer::sent`].
     sent: HashMap<String, u64>,
     receiver_age: Duration,
+    /// See [`proto::Consumer::known_from`].
+    known_from: HashMap<String, u64>,
 }
 
 impl Repeats {
@@ -42,21 +44,29 @@ impl Repeats {
         Self((0..receivers).map(|_| None).collect())
     }
 
-    /// Takes a receiver's answer to an acknowledgement. Only its first counts.
+    /// Takes a receiver's answer to an acknowledgement. Only its first counts, but for where a log ended, which it may have
+    /// yet to learn. If it has restarted meanwhile, that end is only the later for it.
     pub fn hear(&mut self, receiver: usize, kept: &proto::Consumer) {
-        self.0[receiver].get_or_insert_with(|| Handover {
+        let handover = self.0[receiver].get_or_insert_with(|| Handover {
             at: Instant::now(),
             sent: kept.sent.clone(),
             receiver_age: Duration::from_micros(kept.receiver_age_us),
+            known_from: HashMap::new(),
         });
+        if handover.known_from.len() < kept.known_from.len() {
+            handover.known_from.clone_from(&kept.known_from);
+        }
     }
 
     /// Whether no earlier run has had this batch, and so none after it.
-    pub fn is_new(&self, stream: &str, seq: u64, age: Duration) -> bool {
+    pub fn is_new(&self, stream: &str, seq: u64, age: Option<Duration>) -> bool {
+        let (stream, is_younger) = (stream.to_lowercase(), |time| age.is_some_and(|age| age < time));
         let was_never_sent = |it: &Handover| {
-            age < it.receiver_age + it.at.elapsed() && it.sent.get(&stream.to_lowercase()) <= Some(&seq)
+            let is_known = is_younger(it.receiver_age + it.at.elapsed())
+                || it.known_from.get(&stream).is_some_and(|&from| from <= seq);
+            is_known && it.sent.get(&stream) <= Some(&seq)
         };
-        self.0.iter().flatten().all(|handover| age < handover.at.elapsed())
+        age.is_some() && self.0.iter().flatten().all(|handover| is_younger(handover.at.elapsed()))
             || self.0.iter().all(|handover| handover.as_ref().is_some_and(was_never_sent))
     }
 }

@@ -90,6 +90,6 @@ impl Exposure {
     }
 }
 
-fn raise(bounds: &mut BTreeMap<String, Seq>, stream: String, next: Seq) {
+pub(super) fn raise(bounds: &mut BTreeMap<String, Seq>, stream: String, next: Seq) {
     bounds.entry(stream).and_modify(|bound| *bound = next.max(*bound)).or_insert(next);
 }

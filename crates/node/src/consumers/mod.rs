@@ -122,6 +122,11 @@ impl Consumers {
         since.map(|since| crate::now().since(since)).unwrap_or_default()
     }
 
+    /// By stream: from which number on it knows all that it sent to this consumer.
+    pub fn known_numbers(&self, consumer: &Consumer) -> HashMap<String, Seq> {
+        self.0.consumers.read(|table| table.known_numbers(consumer)).into_iter().collect()
+    }
+
     /// Keeps a reply that a lane holds, for the next start. It waits a little for the write, and not for the disk.
     pub async fn keep_reply(&self, stream: StreamId, reply: Reply) {
         let Some(answers) = self.0.consumers.answers.get() else { return };

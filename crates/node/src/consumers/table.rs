@@ -15,7 +15,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Birth, exposure::Exposure, handed::Handed};
+use super::{Birth, exposure::{Exposure, raise}, handed::Handed};
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -174,6 +174,8 @@ pub(super) struct Table {
     /// Counts the changes to what is saved.
     version: u64,
     last_deletion: Time,
+    /// By stream: a number from which no batch was sent to a consumer that has been deleted.
+    deleted_ends: BTreeMap<String, Seq>,
     /// By stream: a number from which no batch was sent before the node started.
     ends_at_start: BTreeMap<String, Seq>,
 }
@@ -225,6 +227,13 @@ impl Table {
         self.ends_at_start.entry(stream).or_insert(end);
     }
 
+    /// By stream: the number from which it knows of every batch that it has sent under this consumer's name.
+    pub fn known_numbers(&self, consumer: &Consumer) -> BTreeMap<String, Seq> {
+        let deleted = |stream| self.deleted_ends.get(stream).filter(|_| consumer.known_from > Time(0));
+        let known = |(stream, end)| (String::clone(stream), *deleted(stream).unwrap_or(end).max(end));
+        self.ends_at_start.iter().map(known).collect()
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -240,9 +249,11 @@ impl Table {
 
     pub fn delete(&mut self, name: &str) -> Result<(), Refusal> {
         let name = key(name)?;
-        if self.get(&name)?.connected {
+        let Consumer { connected, sent, .. } = self.get(&name)?;
+        if connected {
             return Err(Refusal::Connected(name));
         }
+        sent.into_iter().for_each(|(stream, next)| raise(&mut self.deleted_ends, stream, next));
         self.positions -= self.entries.remove(&name).map_or(0, |entry| entry.positions.len());
         (self.version, self.last_deletion) = (self.version + 1, crate::now());
         Ok(())

@@ -2,7 +2,8 @@
 
 use std::{fs, time::Duration};
 
-use rankcast_client::Unconfirmed;
+use rankcast_client::{Kind, State, Unconfirmed};
+use rustix::process::Signal;
 
 use crate::{
     consumers::{CONSUME, acted, running, spawn},
@@ -129,7 +130,7 @@ fn a_run_has_marked_its_lock_before_a_batch_comes_that_would_have_to_wait_for_th
     let mut subscriber = spawn(&grid, command);
     eventually("a position", || grid.path("at").exists());
     assert_eq!(grid.read("at.lock"), "+");
-    subscriber.signal(rustix::process::Signal::TERM);
+    subscriber.signal(Signal::TERM);
     subscriber.wait();
     grid.publish("a");
     assert!(!warns(&grid, command));
@@ -145,7 +146,7 @@ fn a_run_at_a_receiver_that_is_cut_off_leaves_the_warning_for_the_next() {
     grid.start("receiver-1");
     let mut idle = spawn(&grid, CONSUME);
     eventually("its state", || grid.read("notices").contains("north: silent"));
-    idle.signal(rustix::process::Signal::TERM);
+    idle.signal(Signal::TERM);
     idle.wait();
     grid.start("relay-1 relay-2");
     assert!(warns(&grid, CONSUME));
@@ -222,6 +223,41 @@ fn a_command_that_runs_again_after_a_kill_gets_its_number_and_is_told_that_it_ma
             grid.start("receiver-1");
             grid.ok(&format!("{command} --count 3"));
             assert_eq!(acted(&grid), "a:1:1 b:2:1 c:3:1");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_of_unknown_age_is_reported_as_left_out_unless_an_earlier_run_may_have_had_it() {
+    const LOG: [&str; 5] = ["source-1", "standby-1", "keeper-1", "keeper-2", "keeper-3"];
+    for earlier in ["ended", "killed", "deleted"] {
+        let (grid, consume) = (running(), "subscribe receiver-1 --consumer breakers --stale --exec ./act");
+        grid.publish("a");
+        grid.ok(&format!("{consume} --count 1"));
+        grid.pipe("publish source-1 --valid-for 500ms --timeout 50s", b"b");
+        if earlier != "ended" {
+            kill_after(&grid, consume, "b");
+        }
+        if earlier == "deleted" {
+            eventually("its deletion", || grid.run("consumers delete receiver-1 breakers", b"").status.success());
+        }
+        let mut consumer = breakers(&grid, ["receiver-1"]);
+        while !matches!(consumer.next_notice().await.unwrap().kind, Kind::State(State::Live | State::Behind)) {}
+        // The batch has reached the client by then.
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        LOG.iter().for_each(|node| grid.node(node).signal(Signal::STOP));
+        while consumer.next_notice().await.unwrap().kind != Kind::State(State::Silent) {}
+        if earlier == "deleted" {
+            assert!(next_batch(&mut consumer).await.may_repeat());
+        }
+        let batch = next_batch(&mut consumer).await;
+        assert!(batch.age.is_none() && batch.stale, "{batch:?}");
+        assert_eq!(batch.may_repeat(), earlier != "ended", "{earlier}");
+        consumer.ack().unwrap();
+        LOG.iter().for_each(|node| grid.node(node).signal(Signal::CONT));
+        if earlier == "ended" {
+            let waited = confirmer(&grid).wait(2, &took()).await;
+            assert!(matches!(waited, Err(Unconfirmed::LeftOut { .. })), "{waited:?}");
         }
     }
 }
