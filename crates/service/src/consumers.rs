@@ -120,8 +120,10 @@ impl Consuming {
         {
             let next = match kind {
                 Some(event::Kind::Batch(batch)) => {
+                    let sent = sent.entry(stream).or_default();
+                    sent.batches.get_or_insert(batch.seq..batch.seq).end = batch.seq + 1;
                     if Piece::parse(&batch.payload).is_some() {
-                        sent.entry(stream).or_default().last_piece = Some(batch.seq);
+                        sent.last_piece = Some(batch.seq);
                     }
                     batch.seq + 1
                 }

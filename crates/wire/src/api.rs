@@ -29,6 +29,8 @@ pub enum Request {
     Wait { ticket: Ticket, wait: crate::receipt::Wait },
     /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
     Taken { consumer: String, taken: Option<crate::taken::Taken> },
+    /// To a receiver: gives the first batch that a connected consumer has been sent and has not acknowledged, if any.
+    Unacknowledged { consumer: String, first: Option<Seq> },
     /// To a source: asks in which term it writes, if any. The reply waits until that is not the `known` one.
     Term { ticket: Ticket, known: Option<Term> },
     /// To a receiver: holds a consumer's reply for the writer.

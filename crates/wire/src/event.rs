@@ -105,7 +105,7 @@ pub struct Standing {
     pub state: State,
     /// The newest number that it knows to be committed.
     pub newest: Seq,
-    /// How many batches its slowest subscriber has yet to get.
+    /// How many batches its slowest subscriber has yet to read or acknowledge. With none, how many the receiver lacks.
     pub lag: u64,
 }
 

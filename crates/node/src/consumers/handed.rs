@@ -20,6 +20,8 @@ const TO_SETTLE: Duration = Duration::from_millis(500);
 pub struct Sent {
     /// The position after it.
     pub next: Seq,
+    /// From the first batch among it to the last.
+    pub batches: Option<Range<Seq>>,
     /// The batches among it, unless the client says for itself what it took.
     pub events: Vec<SentEvent>,
     /// The last of them that is a piece of a file.
@@ -160,7 +162,7 @@ mod tests {
 
     fn send(handed: &mut Handed, call: u64, seqs: Range<Seq>, fresh_until: Time) {
         let event = |seq| SentEvent { seqs: seq..seq + 1, history: seq, fresh_until, alike_until: Time(0) };
-        handed.add(call, Sent { next: seqs.end, events: seqs.map(event).collect(), last_piece: None });
+        handed.add(call, Sent { next: seqs.end, events: seqs.map(event).collect(), ..Sent::default() });
     }
 
     /// What an acknowledgement newly shows to be taken.

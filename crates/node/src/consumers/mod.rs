@@ -9,6 +9,7 @@ mod exposure;
 mod file;
 mod handed;
 mod host;
+mod owed;
 mod saver;
 mod table;
 
@@ -67,6 +68,21 @@ fn tell_lane(shared: &Shared, consumer: &str, stream: &str) {
     });
 }
 
+/// Works on the table, and then tells the lanes of any change in what a consumer has yet to acknowledge.
+fn change_and_settle<T>(shared: &Arc<Shared>, consumer: &str, work: impl FnOnce(&mut table::Table) -> T) -> T {
+    let mesh = lock(&shared.view).mesh.clone();
+    saver::change(shared, |table| {
+        let result = work(table);
+        // Under the table's lock, so that no word overtakes a later one. Each takes a batch, so they cannot pile up.
+        for (stream, first) in table.settle(consumer) {
+            let Some(lane) = mesh.stream_named(&stream).map(Lane::Stream) else { continue };
+            let request = Request::Unacknowledged { consumer: consumer.to_lowercase(), first };
+            shared.mailbox(lane).post(Mail::Input(lane, Input::Request(request)));
+        }
+        result
+    })
+}
+
 /// Keeps a lane's records of the batches that it has had, for the next start.
 pub(crate) fn keep_records(shared: &Shared, out: &mut Output) {
     if let (Some(answers), Lane::Stream(stream)) = (shared.consumers.answers.get(), out.io.lane) {
@@ -96,7 +112,7 @@ impl Consumers {
         moves: Vec<(Position, Vec<Reading>)>,
         reached: Option<HashMap<String, Seq>>,
     ) -> Result<Consumer, Refusal> {
-        let consumer = saver::change(&self.0, |table| {
+        let consumer = change_and_settle(&self.0, &holder.name, |table| {
             let mut consumer = table.acknowledge(holder, moves.iter().map(|(it, _)| it.clone()).collect())?;
             for (Position { stream, next, .. }, readings) in moves {
                 table.handed_to_holder(&holder.name, &stream).into_iter().for_each(|it| it.acknowledge(next));
@@ -113,7 +129,7 @@ impl Consumers {
 
     /// Checks that the holder may answer a batch, by the rules for acknowledging it.
     pub fn may_reply(&self, holder: &Holder, stream: &str, seq: Seq) -> Result<(), Refusal> {
-        saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
+        change_and_settle(&self.0, &holder.name, |table| table.may_reply(holder, stream, seq))
     }
 
     /// For how long the node has known all that it sent to this consumer.
@@ -147,7 +163,7 @@ impl Consumers {
     /// Claims the holder's name for a subscription, and takes the positions that it has `brought` for acknowledged.
     pub fn hold(&self, holder: &Holder, brought: Vec<Position>) -> Result<(Hold, Consumer), Refusal> {
         let (call, (end, ended)) = (self.0.ticket(), oneshot::channel());
-        let consumer = saver::change(&self.0, |table| table.open(holder, brought, call, end))?;
+        let consumer = change_and_settle(&self.0, &holder.name, |table| table.open(holder, brought, call, end))?;
         Ok((Hold { shared: self.0.clone(), name: holder.name.clone(), call, ended }, consumer))
     }
 
@@ -206,7 +222,10 @@ impl Hold {
 
     /// Notes what the subscription has sent, or with `None`, that it has left the stream.
     pub fn sent(&self, stream: &str, sent: Option<Sent>) {
-        saver::change(&self.shared, |table| {
+        change_and_settle(&self.shared, &self.name, |table| {
+            if let Some(batches) = sent.as_ref().and_then(|sent| sent.batches.clone()) {
+                table.owe(&self.name, stream, batches);
+            }
             table.sent(&self.name, self.call, stream, sent.as_ref().map(|sent| sent.next));
             table.handed(&self.name, self.call, stream).map(|handed| match sent {
                 Some(sent) => handed.add(self.call, sent),
@@ -230,7 +249,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        saver::change(&self.shared, |table| table.close(&self.name, self.call));
+        change_and_settle(&self.shared, &self.name, |table| table.close(&self.name, self.call));
     }
 }
 

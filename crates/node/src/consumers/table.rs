@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
+    ops::Range,
     sync::Weak,
     time::Duration,
 };
@@ -15,7 +16,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Birth, exposure::{Exposure, raise}, handed::Handed};
+use super::{Birth, exposure::{Exposure, raise}, handed::Handed, owed::Owed};
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -195,6 +196,7 @@ struct Entry {
     /// The streams that it has acknowledged in.
     moved: BTreeSet<String>,
     exposure: Exposure,
+    owed: Owed,
     known_from: Time,
     calls: BTreeMap<u64, Call>,
 }
@@ -309,6 +311,20 @@ impl Table {
             Some(next) => call.sent.insert(stream.to_lowercase(), next),
             None => call.sent.remove(&stream.to_lowercase()),
         };
+    }
+
+    /// Notes the `batches` that a call has sent.
+    pub fn owe(&mut self, name: &str, stream: &str, batches: Range<Seq>) {
+        self.entries.get_mut(&name.to_lowercase()).into_iter().for_each(|it| it.owed.sent(stream, batches.clone()));
+    }
+
+    /// The streams in which the consumer's first unacknowledged batch has changed since the last call, each with that.
+    pub fn settle(&mut self, name: &str) -> Vec<(String, Option<Seq>)> {
+        let Some(Entry { owed, calls, positions, .. }) = self.entries.get_mut(&name.to_lowercase()) else {
+            return Vec::new();
+        };
+        let is_read = |stream: &str| calls.values().any(|call| call.sent.contains_key(stream));
+        owed.settle(|stream| Some(positions.get(stream).filter(|_| is_read(stream))?.next))
     }
 
     /// The holder will hand nothing more to its application, which has `reached` these numbers.

@@ -227,7 +227,7 @@ impl Page {
         self.gauges("stream_newest", "The newest number known to be committed", series(|s| s.newest as f64));
         self.gauges(
             "stream_lag",
-            "Batches that the slowest subscriber has yet to get",
+            "Batches that the slowest subscriber has yet to read or acknowledge, or with none, that the receiver lacks",
             series(|s| s.lag as f64),
         );
     }

@@ -20,6 +20,9 @@ pub trait Host: Machine + Sized {
     /// Tells the parts what has happened, and lets them do what is due.
     fn pump(&mut self, parts: &mut Parts<Self>, out: &mut Outbox);
 
+    /// Tells the mesh lane what it can know only with the parts' help.
+    fn report(&mut self, _: &mut Parts<Self>, _: &mut Output) {}
+
     /// Its notes, if they must outlast a restart.
     fn marks(_: &mut Self::Notes) -> Option<&mut Marks> {
         None
@@ -84,6 +87,7 @@ impl<M: Host> Machine for WithWayBack<M> {
             self.machine.handle(input, out);
         }
         self.machine.pump(&mut self.parts, &mut out.io);
+        self.machine.report(&mut self.parts, out);
         out.received = self.parts.0.take_record(out.io.now);
         out.times = M::marks(&mut self.parts.2).and_then(Marks::take_record);
         out.end_at_start =
@@ -129,6 +133,10 @@ impl Host for Receiver {
 
     fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
         (Responder::new(me, stream), Desk::new(me, stream), Marks::new(me))
+    }
+
+    fn report(&mut self, (responder, ..): &mut Parts<Self>, out: &mut Output) {
+        Receiver::report(self, responder, out);
     }
 
     fn marks(marks: &mut Marks) -> Option<&mut Marks> {

@@ -16,6 +16,7 @@ mod holders;
 mod importing;
 #[cfg(feature = "lab")]
 mod lab;
+mod lag;
 mod leases;
 mod lost_receipts;
 mod mistakes;

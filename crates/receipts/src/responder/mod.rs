@@ -1,6 +1,7 @@
 //! A receiver's part.
 
 mod due;
+mod lag;
 mod readers;
 mod received;
 mod replies;
@@ -15,6 +16,8 @@ use std::{
 };
 
 use bytes::Bytes;
+use lag::Gauge;
+pub use lag::Lag;
 use rangemap::RangeSet;
 use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
@@ -65,6 +68,7 @@ pub struct Responder {
     /// When it last gave a record of those, and whether more have come since.
     recorded: (Time, bool),
     readers: Readers,
+    gauge: Gauge,
     /// What each consumer has acknowledged.
     taken: BTreeMap<String, Taken>,
     replies: Replies,
@@ -86,6 +90,7 @@ impl Responder {
             me: me.clone(),
             readers: Readers::new(me.mesh.replaced_in(me.node)),
             recorded: Default::default(),
+            gauge: Gauge::default(),
             stream,
             queries,
             received,
@@ -115,6 +120,11 @@ impl Responder {
         let has_changed = self.readers.follow(handed, self.received.end());
         self.is_stirred |= has_changed;
         self.recorded.1 |= has_changed;
+    }
+
+    /// How far its applications are behind the `log`, which ended at `end_at_start` as the node started.
+    pub fn lag(&mut self, log: &Extent, end_at_start: Seq, now: Time) -> Lag {
+        self.gauge.read(&self.readers, &self.received, log, end_at_start, now)
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
@@ -259,6 +269,10 @@ impl Part for Responder {
                 self.taken.insert(consumer, taken);
             }
             Request::Taken { consumer, taken: None } => _ = self.taken.remove(&consumer),
+            Request::Unacknowledged { consumer, first } => {
+                self.gauge.set_unacknowledged(consumer, first);
+                return None;
+            }
             Request::Received(record) => {
                 let (received, readers) = decode(&record)?;
                 self.received = received;

@@ -20,6 +20,7 @@ pub(super) struct Readers {
     by_ticket: BTreeMap<Ticket, Reader>,
     /// The first number that the foremost subscriber has not had, if there is one.
     needed: Option<Seq>,
+    hindmost: Option<Seq>,
     /// The batches below this number have been passed by a subscriber, or came while there was none.
     counted: Seq,
     /// What an application has read, or says by its position that it has.
@@ -62,10 +63,13 @@ impl Readers {
     /// Takes the subscriptions as they stand, and the end of what has been received. Returns whether anything has changed.
     pub fn follow<'a>(&mut self, handed: impl Iterator<Item = Handed<'a>>, received: Seq) -> bool {
         let (mut needed, mut has_moved, mut hindmost, mut resumed) = (None, false, Seq::MAX, 0);
+        self.hindmost = None;
         for (ticket, seqs, is_resumed, skipped) in handed {
             let reader = self.by_ticket.entry(ticket).or_default();
             let reached = reader.next.map_or(seqs.end, |next| next.min(seqs.end));
             (needed, hindmost) = (needed.max(Some(reached)), hindmost.min(reached));
+            let begun = (seqs.start > 0).then_some(reached.max(seqs.start));
+            self.hindmost = self.hindmost.into_iter().chain(begun).min();
             if reached <= reader.entered || reached < seqs.start {
                 continue;
             }
@@ -107,6 +111,11 @@ impl Readers {
 
     pub fn needed(&self) -> Option<Seq> {
         self.needed
+    }
+
+    /// The first number that the slowest subscriber has not had, if any has begun.
+    pub fn hindmost(&self) -> Option<Seq> {
+        self.hindmost
     }
 
     /// The numbers that the receiver may confirm, if it lacks nothing below `next` that a subscriber needs.

@@ -12,6 +12,7 @@ mod history;
 mod hostile;
 mod junk;
 mod keeping;
+mod lag;
 mod metered;
 mod monitoring;
 mod parts;
