@@ -35,8 +35,7 @@ impl Standings {
     /// Whether the node has reported the stream's source as heard, under a lease that still runs.
     pub fn is_heard(&self, stream: &str, now: Duration) -> bool {
         self.0.get(stream).is_some_and(|standing| {
-            standing.reported.is_some_and(|state| state != SILENT)
-                && now < standing.lease
+            standing.reported.is_some_and(|state| state != SILENT) && now < standing.lease
         })
     }
 
@@ -67,8 +66,7 @@ impl Standings {
     pub fn take_news(&mut self, now: Duration) -> Option<proto::Event> {
         self.0.iter_mut().find_map(|(stream, standing)| {
             let state = standing.reported.filter(|&state| Some(state) != standing.told)?;
-            (state == SILENT || now < standing.lease)
-                .then(|| standing.tell(stream, state))
+            (state == SILENT || now < standing.lease).then(|| standing.tell(stream, state))
         })
     }
 

@@ -69,7 +69,11 @@ fn tell_lane(shared: &Shared, consumer: &str, stream: &str) {
 }
 
 /// Works on the table, and then tells the lanes of any change in what a consumer has yet to acknowledge.
-fn change_and_settle<T>(shared: &Arc<Shared>, consumer: &str, work: impl FnOnce(&mut table::Table) -> T) -> T {
+fn change_and_settle<T>(
+    shared: &Arc<Shared>,
+    consumer: &str,
+    work: impl FnOnce(&mut table::Table) -> T,
+) -> T {
     let mesh = lock(&shared.view).mesh.clone();
     saver::change(shared, |table| {
         let result = work(table);
@@ -163,7 +167,8 @@ impl Consumers {
     /// Claims the holder's name for a subscription, and takes the positions that it has `brought` for acknowledged.
     pub fn hold(&self, holder: &Holder, brought: Vec<Position>) -> Result<(Hold, Consumer), Refusal> {
         let (call, (end, ended)) = (self.0.ticket(), oneshot::channel());
-        let consumer = change_and_settle(&self.0, &holder.name, |table| table.open(holder, brought, call, end))?;
+        let consumer =
+            change_and_settle(&self.0, &holder.name, |table| table.open(holder, brought, call, end))?;
         Ok((Hold { shared: self.0.clone(), name: holder.name.clone(), call, ended }, consumer))
     }
 

@@ -16,7 +16,12 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Birth, exposure::{Exposure, raise}, handed::Handed, owed::Owed};
+use super::{
+    Birth,
+    exposure::{Exposure, raise},
+    handed::Handed,
+    owed::Owed,
+};
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -315,7 +320,10 @@ impl Table {
 
     /// Notes the `batches` that a call has sent.
     pub fn owe(&mut self, name: &str, stream: &str, batches: Range<Seq>) {
-        self.entries.get_mut(&name.to_lowercase()).into_iter().for_each(|it| it.owed.sent(stream, batches.clone()));
+        self.entries
+            .get_mut(&name.to_lowercase())
+            .into_iter()
+            .for_each(|it| it.owed.sent(stream, batches.clone()));
     }
 
     /// The streams in which the consumer's first unacknowledged batch has changed since the last call, each with that.

@@ -50,9 +50,13 @@ async fn a_consumer_owes_nothing_for_a_gap_or_once_it_has_left() {
     let grid = Grid::running();
     grid.ok("subscribe receiver-1 --consumer breakers --from now --count 0");
     grid.publish("a b");
-    eventually("the order", || grid.run("log expire north --before 3 --yes --all --wait 50s", b"").status.success());
+    eventually("the order", || {
+        grid.run("log expire north --before 3 --yes --all --wait 50s", b"").status.success()
+    });
     let mut consumer = breakers(&grid, ["receiver-1"]);
-    while !matches!(consumer.next().await.unwrap().kind, rankcast_client::Kind::Gap { seqs, .. } if seqs.end == 3) {}
+    while !matches!(consumer.next().await.unwrap().kind, rankcast_client::Kind::Gap { seqs, .. } if seqs.end == 3)
+    {
+    }
     grid.publish("c");
     next_batch(&mut consumer).await;
     await_shown(&grid, "behind", 3, 1);

@@ -100,8 +100,13 @@ async fn calls_that_read_no_outcomes_pin_little_at_a_source() {
 async fn a_reply_says_which_request_its_ties_answer() {
     let grid = receiver();
     let starts = vec![Start::Now("north".into()).into()];
-    let first =
-        proto::SubscribeRequest { starts, window_bytes: 1, ended: true, clock_us: 9_000_000, ..Default::default() };
+    let first = proto::SubscribeRequest {
+        starts,
+        window_bytes: 1,
+        ended: true,
+        clock_us: 9_000_000,
+        ..Default::default()
+    };
     let (mut sender, mut replies) =
         call(&grid, "receiver-1", "Subscribe", &first.encode_to_vec()).await.unwrap();
     // This is how a request looks that has lain unread.

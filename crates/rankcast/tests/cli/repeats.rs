@@ -239,10 +239,14 @@ async fn a_batch_of_unknown_age_is_reported_as_left_out_unless_an_earlier_run_ma
             kill_after(&grid, consume, "b");
         }
         if earlier == "deleted" {
-            eventually("its deletion", || grid.run("consumers delete receiver-1 breakers", b"").status.success());
+            eventually("its deletion", || {
+                grid.run("consumers delete receiver-1 breakers", b"").status.success()
+            });
         }
         let mut consumer = breakers(&grid, ["receiver-1"]);
-        while !matches!(consumer.next_notice().await.unwrap().kind, Kind::State(State::Live | State::Behind)) {}
+        while !matches!(consumer.next_notice().await.unwrap().kind, Kind::State(State::Live | State::Behind))
+        {
+        }
         // The batch has reached the client by then.
         tokio::time::sleep(Duration::from_millis(1500)).await;
         LOG.iter().for_each(|node| grid.node(node).signal(Signal::STOP));

@@ -46,11 +46,22 @@ impl Gauge {
     }
 
     /// The receiver has been running since the log ended at `end_at_start`.
-    pub fn read(&mut self, readers: &Readers, received: &Received, log: &Extent, end_at_start: Seq, now: Time) -> Lag {
+    pub fn read(
+        &mut self,
+        readers: &Readers,
+        received: &Received,
+        log: &Extent,
+        end_at_start: Seq,
+        now: Time,
+    ) -> Lag {
         while let Some(end) = self.ends.pop_front_if(|(_, seen)| now.since(*seen) >= OVERDUE) {
             self.overdue = end;
         }
-        if self.ends.back().map_or(self.overdue.0 != log.next, |&(end, seen)| end != log.next && now >= seen + BEAT) {
+        if self
+            .ends
+            .back()
+            .map_or(self.overdue.0 != log.next, |&(end, seen)| end != log.next && now >= seen + BEAT)
+        {
             self.ends.push_back((log.next, now));
         }
         let (due, seen) = self.overdue;
@@ -62,7 +73,8 @@ impl Gauge {
             Some(next) => Lag { batches: real(next, log.next), is_behind: real(next, due.min(log.next)) > 0 },
             None => {
                 let from = end_at_start.max(log.oldest);
-                let lacks = |seq: Seq| (from..log.next).contains(&seq) && received.first_missing(seq, log) == seq;
+                let lacks =
+                    |seq: Seq| (from..log.next).contains(&seq) && received.first_missing(seq, log) == seq;
                 Lag {
                     batches: received.gaps(from..log.next).map(|gap| real(gap.start, gap.end)).sum(),
                     is_behind: due.checked_sub(1).is_some_and(lacks) && now.since(seen) < OVERDUE + SHOWN,

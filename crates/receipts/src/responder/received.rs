@@ -92,9 +92,8 @@ impl Received {
     /// The numbers among `seqs` that it has not had. Some of the ranges are empty.
     pub fn gaps(&self, seqs: Range<Seq>) -> impl Iterator<Item = Range<Seq>> {
         let runs = self.runs.range(..seqs.end).map(|(&first, run)| first..run.end);
-        runs.chain(std::iter::once(seqs.end..seqs.end)).scan(seqs.start, |from, run| {
-            Some(std::mem::replace(from, run.end.max(*from))..run.start)
-        })
+        runs.chain(std::iter::once(seqs.end..seqs.end))
+            .scan(seqs.start, |from, run| Some(std::mem::replace(from, run.end.max(*from))..run.start))
     }
 
     /// The number after its last batch.

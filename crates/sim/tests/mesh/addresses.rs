@@ -227,7 +227,8 @@ fn what_a_revoked_key_said_of_expired_batches_addressees_is_forgotten() {
 }
 
 #[test]
-fn a_receiver_that_was_off_passes_over_what_the_log_keeps_for_others_and_gives_a_gap_for_all_that_has_expired() {
+fn a_receiver_that_was_off_passes_over_what_the_log_keeps_for_others_and_gives_a_gap_for_all_that_has_expired()
+ {
     let mut grid = with_expired_batches(|grid| grid.world.kill(grid.id("x")));
     for (request, to) in (6..).zip(["y", "x"]) {
         assert!(grid.is_committed("s", request, &[to], None));

@@ -26,7 +26,8 @@ fn tell(rig: &mut Rig, request: Request) {
 #[test]
 fn an_application_that_stops_reading_or_acknowledging_is_behind_until_it_goes_on() {
     let reads = |next| Request::Read { ticket: 0, next: Some(next) };
-    let acknowledges = |next| Request::Unacknowledged { consumer: "c".into(), first: (next < 61).then_some(next) };
+    let acknowledges =
+        |next| Request::Unacknowledged { consumer: "c".into(), first: (next < 61).then_some(next) };
     for reaches in [reads, acknowledges] {
         let mut rig = Rig::new(&two_paths());
         tell(&mut rig, reaches(1));

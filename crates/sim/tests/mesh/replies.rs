@@ -164,7 +164,8 @@ fn replies_that_nobody_waits_for_hold_up_neither_a_new_one_nor_an_old_one_that_i
     rig.load(24_000);
     (2..=1200).for_each(|seq| answer(&mut rig, &["x"], seq, MAX_REPLY_BYTES));
     // Batch 1 has no reply. The others take over 4 s to send.
-    let wait = Wait { replies: true, timeout: std::time::Duration::from_secs(60), ..wait_for(&rig, 1, &["x"]) };
+    let wait =
+        Wait { replies: true, timeout: std::time::Duration::from_secs(60), ..wait_for(&rig, 1, &["x"]) };
     rig.world.request(rig.id("s"), STREAM, Request::Wait { ticket: 1 << 40, wait });
     rig.wait(300);
     rig.load(20);

@@ -161,7 +161,8 @@ impl<'a> Pump<'a> {
         let (as_of, mut fresh_until, mut may_repeat) = (self.subscriber.as_of(), None, false);
         if let Kind::Batch(batch) = &event.kind {
             batch.set_taken(is_wanted);
-            may_repeat = batch.may_repeat() || self.repeats.as_mut().is_some_and(|it| it.note(&event.stream, batch, as_of));
+            may_repeat = batch.may_repeat()
+                || self.repeats.as_mut().is_some_and(|it| it.note(&event.stream, batch, as_of));
             let limit =
                 batch.valid_for.into_iter().chain(self.args.max_age).min().filter(|_| !self.args.stale);
             fresh_until =
