@@ -1,6 +1,8 @@
 # What no consumer can know
 
-Each of these has two histories that look the same to every party that is left, and that need different answers. Each has an expected failure in `cli/consumer_limits.rs`. The arguments are a model's.
+Each of these has two histories that look the same to every party that is left, and that need different answers. The arguments are a model's.
+
+The first and the third have since been closed by [refusing what cannot be made right](positions-and-now.md). The second stays: a command runs at least once, and `RANKCAST_MAY_REPEAT` tells it when to check. `cli/repeats.rs` tests that promise.
 
 | what happens | the two histories | what is done instead |
 | --- | --- | --- |

@@ -11,3 +11,5 @@
 **Tests.** `batches_for_others_that_expire_…`, in `crates/sim/tests/mesh/addresses.rs`. The second is an expected failure.
 
 **Cost.** A receiver reads each bundle's records once more, and looks up addressees even with no subscriber. It takes under 0.1 MB a stream.
+
+**It is now a condition of the promise.** On paper I tried saving the receiver's list of others' batches, which helps only for batches that it saw before a restart, and not while it was off. The second test now checks that a gap covers all that has expired, and that kept batches are told apart.

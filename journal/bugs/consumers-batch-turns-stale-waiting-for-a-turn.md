@@ -11,3 +11,5 @@
 **Test.** `cli/shared_files.rs`: `a_batch_that_turns_stale…`. I saw it fail without the fix.
 
 **Cost.** One reading of the clock for each write.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). An output file has one subscriber, so this case cannot arise. `cli/outputs.rs` tests the refusal.

@@ -9,3 +9,5 @@
 **Test.** `cli/repeats.rs`: `a_consumer_from_now_skips_nothing_though_its_receivers_file_is_damaged`. I saw that fail against the earlier build.
 
 **Cost.** Such a consumer gets again all that the log keeps, as one from `oldest` does.
+
+**Since then,** [a run that keeps positions has no `now`](../positions-and-now.md#a-run-that-keeps-positions-has-no-now). The second file is gone, and a lost folder skips nothing either. See `cli/starts.rs`.

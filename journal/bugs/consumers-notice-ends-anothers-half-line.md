@@ -11,3 +11,5 @@
 **Test.** `cli/shared_files.rs`: `a_notice_ends_no_half_line…`. I saw it fail without the fix.
 
 **Cost.** A notice may wait 1 s for a neighbour that is paused. A run that fails before it has joined the file still takes no turn.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). An output file has one subscriber, so this case cannot arise. `cli/outputs.rs` tests the refusal.

@@ -11,3 +11,5 @@
 **Test.** `cli/shared_files.rs`: `a_subscriber_that_is_paused_while…`. I saw it fail without the fix.
 
 **What stays.** A pause within the few system calls before the cut still stops the others. If they went on, the cut would take their lines.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). An output file has one subscriber, so this case cannot arise. `cli/outputs.rs` tests the refusal.

@@ -13,3 +13,5 @@
 **Test.** `cli/read_ahead.rs`: `a_bare_position_that_the_log_passes_while_its_receiver_is_down…`.
 
 **Cost.** A new field in `SubscribeRequest`, and in an embedded feed's options.
+
+**It is now a condition of the promise,** and no bug: a bare number is an order, and gets its notice and every batch from there. On paper I tried refusing every number without a history. That would close it, and would leave no way to start at a number from `trace` or from a gap's notice. The test is `a_bare_position_beyond_a_batch_that_awaited_its_commit…`.

@@ -11,3 +11,5 @@
 **Test.** In `cli/read_ahead.rs`: `no_client_hands_out_batches_that_an_operator_has_expired` and `a_timely_subscriber_skips_what_was_outlived…`.
 
 **Cost.** A timely reader that stays at the edge of `retention_s` subscribes again every 3 s, and may take a batch that long after it was outlived.
+
+**Since then,** a receiver refuses a client that reads ahead and cannot hear of a recall.

@@ -9,3 +9,5 @@
 **Test.** `cli/read_ahead.rs`: `a_client_that_knows_no_recall…`. I saw it fail without the fix.
 
 **Cost.** Any other client hands out what it holds, as it does with a receiver of 0.5.0.
+
+**Since then,** clients of 0.5.0 are not supported, and the receiver refuses a window without `ended`. That ends the cost. The test is now `a_client_that_reads_ahead_must_hear…`.

@@ -11,3 +11,5 @@
 **Test.** `cli/shared_files.rs`: `a_repair_after_a_boot…`. I saw it fail without the fix.
 
 **Cost.** A sync of the file when another subscriber joins it. If the other starts first, the whole lines of a torn batch stay, and so does half a frame. A file system without such attributes is as before.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). An output file has one subscriber, so this case cannot arise. `cli/outputs.rs` tests the refusal.

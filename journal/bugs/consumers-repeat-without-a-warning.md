@@ -13,3 +13,5 @@
 **What is left.** [The repeat itself](../what-no-consumer-can-know.md). A tester (a model) got no warning by killing the receiver too, within 0.2 s of the start. A call now waits up to 0.25 s for that save, so only a slower disk leaves such a window. That race has only the tester's script.
 
 **Cost.** A field in `AcknowledgeRequest`, and one in `Consumer`. A save when a run begins, which its first batch waits for, and one when it ends. C's close takes up to 0.25 s. A Rust program that exits without `close` may get a needless warning at its next start.
+
+**Since then,** a command also gets `RANKCAST_MAY_REPEAT`, for each batch.

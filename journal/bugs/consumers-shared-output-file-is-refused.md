@@ -14,3 +14,5 @@ A false command is worse than a refusal, so I undid it.
 
 **Cost.** Four more system calls for each write, and a sync of the file at the first start. Another program's unfinished line is now cut off during a run too, after 0.2 s. Other formats, batches of several lines, and file systems without such attributes still need a file each.
 A line can still be joined to a half, if one subscriber is paused just before its write, and another is killed within one just before it wakes.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). An output file has one subscriber, so this case cannot arise. `cli/outputs.rs` tests the refusal.

@@ -23,3 +23,5 @@ The same tester found that a subscriber ended with its first stream, though it h
 **With a fallback,** as the last tester (a model) found, the run heard a source there while its first receiver was cut off. It then took an older stream for new, and ran its commands. A stream that any listed receiver knows in the run's first 3 s no longer counts as new. `test_a_run_from_now_at_its_fallback…` was seen to fail without that.
 
 **Open, with no test.** A run that has yet to hear a source starts a new stream at `--from`. With `--position` and no `--from`, it only warns.
+
+**Since then,** [a run that keeps positions has no `now`](../positions-and-now.md#a-run-that-keeps-positions-has-no-now). An added stream starts at `--from`, or else at its oldest batch, with no guess at its age. That closes both open cases, and `cli/starts.rs` has the former expected failure.

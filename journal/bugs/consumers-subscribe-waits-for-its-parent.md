@@ -13,3 +13,5 @@
 **Test.** `cli/outputs.rs`: `a_parent_that_reads_only_after_the_exit…`, which replaces an expected failure. I saw that fail against the earlier build.
 
 **Cost.** The exit no longer shows that the position is final. A service manager that ends the process causes repeats, of which the next start warns. A parent that reads a part and then waits still hangs, with a warning, as it looks like a slow reader.
+
+**Since then,** [a position moves only on a real acknowledgement](../positions-and-now.md#a-position-moves-only-on-a-real-acknowledgement). Pipes and sockets are refused, so the watcher, its tests and the hang on a socket are gone.

@@ -9,3 +9,5 @@
 **Test.** `cli/holders.rs`: `a_consumer_begins_at_now_only_once…`. `hosts/test_clients.py`: `test_a_receiver_whose_disk_has_filled_still_saves_its_consumers`.
 
 **Cost.** A new consumer from `now` waits for one sync, and stays silent while no listed receiver can save. Other starts wait for no disk.
+
+**Since then,** [a run that keeps positions has no `now`](../positions-and-now.md#a-run-that-keeps-positions-has-no-now). The wait for the disk is gone, and the reserve stays. `--from now --count 0` fails if it cannot save.

@@ -13,3 +13,5 @@
 **Expired runs.** A new writer cannot look up a run's last batch once that has expired. So the receiver carries a consumer's run on to the last batch that it knows to follow it. That was first ruled out, as it would confirm other batches of the same numbers after a fork. The receiver now notes any number that it has had twice, and carries no run on from below it. `mesh/receipts.rs`: `a_new_writer_confirms_an_expired_batch…` was the expected failure.
 
 **Left open,** and checked by a second reader (a model). If the receiver itself went on to miss an expired batch, no chain of hashes leads to anything that the log keeps. Nor does anything show who was in a group when an expired batch was committed: the client's word covers only receivers' names. Both would need the log to keep headers past their batches. The wait then says that it has not heard, or cannot tell.
+
+**These are now conditions of the promise.** On paper I tried taking the receiver's word without a chain of hashes. After a fork that would confirm another batch of the same number, which turns "unconfirmed" into a false yes. The two expected failures now check that kept batches are confirmed, and that expired ones get neither a false yes nor "left out".
