@@ -64,7 +64,7 @@ enum Contact {
     Untried,
     Failed(Instant, Error),
     /// With what the receiver kept at its latest answer.
-    Accepted(proto::Consumer),
+    Accepted(Box<proto::Consumer>),
 }
 
 impl Run {
@@ -157,7 +157,7 @@ impl Run {
             let refusal = match client.0.acknowledge(request).await {
                 Ok(kept) => {
                     self.ledger.told(receiver, positions, kept.get_ref());
-                    self.state().contacts[receiver] = Contact::Accepted(kept.into_inner());
+                    self.state().contacts[receiver] = Contact::Accepted(kept.into_inner().into());
                     return Ok(());
                 }
                 Err(refusal) if refusal.code() == Code::Aborted => refusal,
@@ -254,7 +254,7 @@ impl Run {
         go.send_replace(true);
         while claims.join_next().await.is_some() {}
         let answer = |contact: &Contact| match contact {
-            Contact::Accepted(kept) => Ok(kept.clone()),
+            Contact::Accepted(kept) => Ok(proto::Consumer::clone(kept)),
             Contact::Failed(_, error) => Err(error.clone()),
             Contact::Untried => Err(Error::Unavailable("the subscriber's runtime stopped".into())),
         };
