@@ -173,6 +173,11 @@ impl Progress {
             || (still > SETTLE && self.drained() && (still > NAMING || self.lying.is_subset(&self.named)))
     }
 
+    /// Whether every batch has come and every liar is named, so that only counters and reports are awaited.
+    pub fn is_complete(&self) -> bool {
+        self.drained() && self.lying.is_subset(&self.named)
+    }
+
     fn drained(&self) -> bool {
         let current = |(&(stream, _), reading): (&(usize, usize), &Reading)| {
             let Publishing { acknowledged, seq, .. } = self.publishing[stream];

@@ -5,11 +5,11 @@
 use std::{num::NonZeroU8, sync::mpsc, time::Duration};
 
 use bytes::Bytes;
+use nix::time::{ClockId, clock_gettime};
 use rankcast_node::{Config, Folder, Hooks, start};
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_topology::{LinkId, Sample};
 use rankcast_wire::{Lane, Time, Topic};
-use rustix::time::{ClockId, clock_gettime};
 
 const RUN: Duration = Duration::from_secs(3);
 
@@ -72,7 +72,7 @@ impl End {
     }
 
     fn report(&mut self) {
-        let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let cpu = Duration::from(clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap());
         let side = if self.sends { "sender" } else { "receiver" };
         let mut line = format!("{side}: {:.1}% of a core", 100.0 * cpu.div_duration_f64(RUN));
         self.waits.sort();

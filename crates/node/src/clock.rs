@@ -6,8 +6,11 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use nix::{
+    sys::time::TimeValLike,
+    time::{ClockId, clock_gettime},
+};
 use rankcast_wire::Time;
-use rustix::time::{ClockId, clock_gettime};
 
 /// A batch may have been published before its source's machine started. This is longer than any `valid_for`.
 const HEAD_START: Duration = Duration::from_millis(1 << 32);
@@ -17,11 +20,11 @@ const HEAD_START: Duration = Duration::from_millis(1 << 32);
 pub fn now() -> Time {
     static SUSPENDED: AtomicI64 = AtomicI64::new(i64::MIN);
     // A delay between the two readings makes this too low, so the highest yet is the best.
-    let suspended = nanos(ClockId::Boottime) - nanos(ClockId::Monotonic);
+    let suspended = nanos(ClockId::CLOCK_BOOTTIME) - nanos(ClockId::CLOCK_MONOTONIC);
     if suspended > SUSPENDED.load(Relaxed) {
         SUSPENDED.fetch_max(suspended, Relaxed);
     }
-    Time((SUSPENDED.load(Relaxed) + nanos(ClockId::MonotonicRaw)) as u64 / 1_000) + HEAD_START
+    Time((SUSPENDED.load(Relaxed) + nanos(ClockId::CLOCK_MONOTONIC_RAW)) as u64 / 1_000) + HEAD_START
 }
 
 /// What [`now`] counts from: the machine's boot, and the shift that a container may have.
@@ -39,15 +42,14 @@ pub fn wall() -> u64 {
 /// late makes one round trip look long, but one that is too early would pass for the path's shortest.
 pub(crate) fn recent(wall_us: u64) -> Time {
     thread_local!(static STEPS: RefCell<Steps> = const { RefCell::new(Steps::UNKNOWN) });
-    let steady = || nanos(ClockId::Monotonic) / 1_000;
+    let steady = || nanos(ClockId::CLOCK_MONOTONIC) / 1_000;
     // The wall clock is read first, so that a pause between the two cannot make the moment too early.
     let age = STEPS.with_borrow_mut(|steps| steps.age(wall_us, steady(), wall(), steady()));
     Time(now().0.saturating_sub(age))
 }
 
 fn nanos(clock: ClockId) -> i64 {
-    let time = clock_gettime(clock);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+    clock_gettime(clock).expect("Linux has these clocks").num_nanoseconds()
 }
 
 /// Finds the wall clock's steps. It is slewed with `CLOCK_MONOTONIC`, so only a step changes their difference.

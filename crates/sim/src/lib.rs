@@ -3,12 +3,14 @@
 //! Nodes run the shipped driver, lanes and link layer. Their work takes the time that a table of costs gives it.
 
 mod agenda;
+mod card;
 mod process;
 mod processor;
 mod shards;
 mod wire;
 mod world;
 
+pub use card::Card;
 pub use rankcast_driver::Placement;
 pub use wire::{Conditions, Group, Wire};
 pub use world::{Factory, Happening, WALL_START, World};

@@ -1,6 +1,7 @@
 //! The checker. It reads only a run's records, and shares no logic with the protocol.
 
 mod delivery;
+mod dilation;
 mod flow;
 mod freshness;
 mod keeping;

@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::{Breaches, Judge, Rule, delivery::Tally, lag, ledger::Ledger, naming::Verdicts};
 use crate::records::{Effect, HostUse, Micros, Usage, seconds};
 
-const ROLES: [Role; 4] = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
+pub(super) const ROLES: [Role; 4] = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
 
 /// What `--json` prints. `docs/lab.md` defines each field.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -18,6 +18,10 @@ pub struct Summary {
     pub ok: bool,
     pub seed: u64,
     pub simulated: bool,
+    pub dilation: Option<f64>,
+    pub charge: Option<f64>,
+    pub late_timer_share: Option<f64>,
+    pub void: bool,
     pub memory_backed: bool,
     pub nodes: usize,
     pub offered: u64,
@@ -45,6 +49,9 @@ pub struct Summary {
     pub wire_bytes_per_delivered_byte: f64,
     pub cpu_us_per_batch: BTreeMap<Role, f64>,
     pub max_rss_mb: BTreeMap<Role, f64>,
+    pub max_cores: BTreeMap<Role, f64>,
+    pub max_gbit: BTreeMap<Role, f64>,
+    pub total_cores: Option<f64>,
     pub hosts: Vec<HostUse>,
     pub clock_error_ms: Option<f64>,
     pub bare_udp_ms: Latency,
@@ -135,6 +142,7 @@ impl Summary {
         summary.final_lag_ms = lag::at_end(&judge, ledgers) as f64 / 1e3;
         summary.delivered_by_second = lag::delivered_by_second(&judge);
         summary.add_usage(&judge);
+        summary.add_dilation(&judge);
         summary.add_hosts(&judge);
         summary.add_reports(&judge);
         summary.judge_expectations(&mut judge);
@@ -299,6 +307,8 @@ impl Summary {
         Self {
             cpu_us_per_batch: zeros(),
             max_rss_mb: zeros(),
+            max_cores: zeros(),
+            max_gbit: zeros(),
             p99_by_second_ms,
             delivered_by_second,
             ..Self::default()

@@ -19,8 +19,8 @@ fn list(items: impl ExactSizeIterator<Item = String>) -> String {
     if more == 0 { shown } else { format!("{shown} and {more} more") }
 }
 
-fn by_role(figures: &BTreeMap<Role, f64>) -> String {
-    list(figures.iter().map(|(role, figure)| format!("{role:?} {figure:.0}").to_lowercase()))
+fn by_role(figures: &BTreeMap<Role, f64>, decimals: usize) -> String {
+    list(figures.iter().map(|(role, figure)| format!("{role:?} {figure:.decimals$}").to_lowercase()))
 }
 
 impl Summary {
@@ -32,6 +32,13 @@ impl Summary {
         format!("{relay} spoiled {} generations, and {fate}", self.spoiled[relay])
     }
 
+    fn time_row(&self) -> Option<String> {
+        let (factor, charge, percent) = (self.dilation?, self.charge?, self.late_timer_share? * 100.0);
+        Some(format!(
+            "dilated {factor} times, with processor time charged at {charge}; {percent:.2}% of timers late"
+        ))
+    }
+
     fn rows(&self) -> Vec<(&str, String)> {
         let Self { offered, acknowledged, delivered, wrong, out_of_order, missing, expired, .. } = self;
         let Self { corrected, refused, short, repaired, latency_ms: ms, .. } = self;
@@ -40,8 +47,10 @@ impl Summary {
             (false, true) => "processes, keepers' folders in memory",
             (false, false) => "processes",
         };
+        let dilated = self.dilation.map_or(String::new(), |factor| format!(" (dilated {factor} times)"));
         let mut rows = vec![
             ("mesh", format!("{} {kind}, seed {}", self.nodes, self.seed)),
+            ("time", self.time_row().unwrap_or_default()),
             ("batches", format!("{offered} offered, {acknowledged} acknowledged, {delivered} delivered")),
             (
                 "deliveries",
@@ -53,7 +62,10 @@ impl Summary {
             ),
             (
                 "latency, ms",
-                format!("p50 {:.1}, p99 {:.1}, p99.9 {:.1}, max {:.1}", ms.p50, ms.p99, ms.p999, ms.max),
+                format!(
+                    "p50 {:.1}, p99 {:.1}, p99.9 {:.1}, max {:.1}{dilated}",
+                    ms.p50, ms.p99, ms.p999, ms.max
+                ),
             ),
             ("wire", format!("{:.2} bytes for each byte delivered", self.wire_bytes_per_delivered_byte)),
         ];
@@ -65,8 +77,11 @@ impl Summary {
             ));
         }
         if !self.simulated {
-            rows.push(("CPU, µs/batch", by_role(&self.cpu_us_per_batch)));
-            rows.push(("memory, MB", by_role(&self.max_rss_mb)));
+            rows.push(("CPU, µs/batch", by_role(&self.cpu_us_per_batch, 0)));
+            rows.push(("memory, MB", by_role(&self.max_rss_mb, 0)));
+            let all = self.total_cores.map_or(String::new(), |all| format!("; {all:.1} in all"));
+            rows.push(("most cores", by_role(&self.max_cores, 2) + &all));
+            rows.push(("most Gbit/s", by_role(&self.max_gbit, 2)));
         }
         rows.extend(self.hosts.iter().map(|HostUse { host, cores, cpu_share, received_mbit, sent_mbit }| {
             let percent = cpu_share * 100.0;
@@ -101,6 +116,12 @@ impl fmt::Display for Summary {
         for (rule, breaches) in &self.broken {
             writeln!(f, "\nBROKEN: {rule:?} ({})", breaches.count)?;
             breaches.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        if self.void {
+            write!(
+                f,
+                "\nVOID: the host did not keep up, so no time above counts. Give --dilate a higher factor."
+            )?;
         }
         if self.ok { write!(f, "\nEvery promise held.") } else { write!(f, "\nThe run failed.") }
     }

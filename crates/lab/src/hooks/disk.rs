@@ -108,7 +108,7 @@ impl Disk for WatchedDisk {
             Op::Rename { file, to } => self.ends.retain(|name, _| name != file && name != to),
             _ => {}
         }
-        let outcome = self.disk.apply(op)?;
+        let outcome = rankcast_dilation::on_disk(|| self.disk.apply(op))?;
         self.ends.extend(appended);
         if settled.is_some_and(|file| self.writes.remove(&file).is_some()) {
             self.note()?;
@@ -117,7 +117,8 @@ impl Disk for WatchedDisk {
     }
 
     fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
-        self.disk.begin_read(file, offset, len)
+        let reading = self.disk.begin_read(file, offset, len);
+        Box::new(|| rankcast_dilation::on_disk(reading))
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_node::{Shaper, Wire as Socket};
-use rankcast_sim::{Group, Wire};
+use rankcast_sim::{Card, Group, Wire};
 use rankcast_wire::Time;
 
 use crate::scenario::{Conditions, LinkSpec};
@@ -18,6 +18,8 @@ const LONGEST_LEAD: Duration = Duration::from_millis(5);
 /// A capped line lets this much of a batch go at once, when its last datagram is due. A real line spreads datagrams
 /// out at no cost to their sender, whose thread the shaper would have to wake for each few.
 const SPREAD: Duration = Duration::from_millis(4);
+/// A batch that has passed its sender's card within so many microseconds goes at once, which spares it a copy and a timer.
+const CARD_GRAIN: u64 = 100;
 /// The buffers that a link keeps for reuse.
 const SPARES: usize = 32;
 
@@ -38,13 +40,33 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
     }
 }
 
-/// One direction of a link. Clones share it.
+/// The sending half of a node's network card. Clones share it.
 #[derive(Clone)]
-pub struct Line(Arc<Mutex<Wire>>);
+pub struct Nic(Arc<Mutex<Card>>);
+
+impl Nic {
+    pub fn new(mbit: u32) -> Self {
+        Self(Arc::new(Mutex::new(Card::new(mbit))))
+    }
+
+    /// When a batch reaches its link, unless the card drops it.
+    fn pass(&self, now: Time, len: usize, segment: usize, headers: usize) -> Option<Time> {
+        let passed = self.0.lock().expect("no holder panics").pass(now, len, segment, headers)?;
+        Some(now.max(Time(passed.0.saturating_sub(CARD_GRAIN))))
+    }
+}
+
+/// One direction of a link, behind its sender's card if that has a limit. Clones share it.
+#[derive(Clone)]
+pub struct Line(Arc<Mutex<Wire>>, Option<Nic>);
 
 impl Line {
     pub fn new(conditions: rankcast_sim::Conditions, seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(Wire::new(conditions, seed).coarse(SPREAD))))
+        Self(Arc::new(Mutex::new(Wire::new(conditions, seed).coarse(SPREAD))), None)
+    }
+
+    pub fn behind(self, nic: Option<Nic>) -> Self {
+        Self(self.0, nic)
     }
 
     fn wire(&self) -> MutexGuard<'_, Wire> {
@@ -97,7 +119,9 @@ impl Shaper for Delayed {
         socket: &mut Socket<'_>,
     ) {
         self.release(now, socket);
-        let groups = self.line.wire().send(now, batch, segment.max(1), self.headers, |len, any| any % len);
+        let through = |nic: &Nic| nic.pass(now, batch.len(), segment, self.headers);
+        let Some(left) = self.line.1.as_ref().map_or(Some(now), through) else { return };
+        let groups = self.line.wire().send(left, batch, segment.max(1), self.headers, |len, any| any % len);
         for Group { at, span } in groups {
             let last = Time(at.0.saturating_sub(waited.as_micros() as u64));
             if last <= now {
@@ -155,6 +179,17 @@ mod tests {
         assert_eq!(shaper.deadline(), Some(Time(3000)));
         shaper.release(Time(3000), &mut |bytes, _| sent.push(bytes.len()));
         assert_eq!(sent, [40 * 1472]);
+    }
+
+    #[test]
+    fn a_nodes_lines_share_its_card() {
+        let nic = Nic::new(160);
+        let due = [1, 2].map(|seed| {
+            let mut shaper = Line::new(Default::default(), seed).behind(Some(nic.clone())).shaper(28);
+            shaper.send(Time(0), Duration::ZERO, &mut [0; 40 * 1472], 1472, &mut |_, _| panic!("sent early"));
+            shaper.deadline()
+        });
+        assert_eq!(due, [3000, 6000].map(|passed| Some(Time(passed - CARD_GRAIN))));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Effect, HostRecord, Manifest, Micros, Records, SECOND, Stamped};
+use super::{Dilated, Effect, HostRecord, Manifest, Micros, Records, SECOND, Stamped};
 
 const MANIFEST: &str = "run.json";
 /// How deep to look for hosts' folders.
@@ -92,7 +92,15 @@ impl Folder {
     /// Makes the folder. It replaces an earlier run's records, and nothing else.
     pub fn create(path: &Path) -> Result<Self> {
         let folder = Self(path.to_owned());
-        let ours = [folder.manifest(), folder.faults(), folder.clock(), path.join("nodes"), folder.host()];
+        let ours = [
+            folder.manifest(),
+            folder.faults(),
+            folder.clock(),
+            path.join("nodes"),
+            folder.host(),
+            folder.dilation(),
+            folder.handed(),
+        ];
         if ours[..3].iter().any(|file| file.exists()) {
             for file in ours.iter().filter(|file| file.exists()) {
                 if file.is_dir() { fs::remove_dir_all(file) } else { fs::remove_file(file) }?;
@@ -123,6 +131,21 @@ impl Folder {
     /// The host's [`HostRecord`]s. The last stands.
     pub fn host(&self) -> PathBuf {
         self.0.join("host.jsonl")
+    }
+
+    /// The host's [`Dilated`] records. The last stands.
+    pub fn dilation(&self) -> PathBuf {
+        self.0.join("dilation.jsonl")
+    }
+
+    /// When the host's recorders were [`Handed`](super::Handed) the traced batches.
+    pub fn handed(&self) -> PathBuf {
+        self.0.join("handed.jsonl")
+    }
+
+    /// A node's [`Mark`](super::Mark)s.
+    pub fn trace(&self, node: &str) -> PathBuf {
+        self.node(node).join("trace.jsonl")
     }
 
     /// The folder of one node's records.
@@ -178,6 +201,7 @@ impl Folder {
         let host = read_lines::<HostRecord>(&self.host())?.pop();
         let offset = host.as_ref().map_or(0, |host| host.clock_offset);
         records.hosts.extend(host);
+        records.dilations.extend(read_lines::<Dilated>(&self.dilation())?.pop());
         for node in &nodes {
             ensure!(!records.usage.contains_key(node), "two folders hold {node}'s records; remove one");
             records.usage.insert(node.clone(), read_lines(&self.usage(node))?);

@@ -2,17 +2,20 @@
 
 mod files;
 mod streaks;
+mod trace;
 
 use std::collections::BTreeMap;
 
 pub use files::{Folder, Journal, read_lines};
+pub use rankcast_dilation::{Spent, ThreadTime, Timers};
 use rankcast_wire::{Counter, Counters, Event};
 use serde::{Deserialize, Serialize};
 pub use streaks::{Histogram, Streak, Streaks, checksum};
+pub use trace::{Cause, Handed, Mark, Passage, is_traced};
 
 use crate::scenario::{Conditions, DiskState, Lie, Scenario};
 
-/// Unix microseconds. The simulator's are virtual.
+/// Unix microseconds. The simulator's are virtual, and so are a dilated run's.
 pub type Micros = i64;
 
 /// One second.
@@ -54,6 +57,8 @@ pub struct Records {
     pub usage: BTreeMap<String, Vec<Usage>>,
     /// What each host of a real run measured of itself.
     pub hosts: Vec<HostRecord>,
+    /// How time ran on each host of a dilated run.
+    pub dilations: Vec<Dilated>,
 }
 
 impl Records {
@@ -69,6 +74,7 @@ impl Records {
             seen: BTreeMap::new(),
             usage: BTreeMap::new(),
             hosts: Vec::new(),
+            dilations: Vec::new(),
         }
     }
 }
@@ -253,6 +259,25 @@ pub struct HostRecord {
     pub probes: Histogram,
 }
 
+/// How time ran on one host of a dilated run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dilated {
+    /// The real seconds for each virtual second of the load.
+    pub factor: f64,
+    /// The virtual seconds that a thread paid for each second of processor time.
+    pub charge: f64,
+    pub timers: Timers,
+}
+
+impl Dilated {
+    /// A run is void if more than this share of a host's timers were late.
+    pub const MOST_LATE: f64 = 0.01;
+
+    pub fn late_share(timers: Timers) -> f64 {
+        timers.late as f64 / timers.fired.max(1) as f64
+    }
+}
+
 /// How busy a host was, with all that ran on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HostUse {
@@ -266,7 +291,7 @@ pub struct HostUse {
 /// What one process used since the load began.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
-    /// User plus system time.
+    /// User plus system time. In dilated time, what it was charged while the load ran.
     pub cpu_us: u64,
     /// The peak of its resident memory.
     pub max_rss_bytes: u64,
@@ -274,6 +299,9 @@ pub struct Usage {
     pub counters: BTreeMap<String, u64>,
     /// The bytes that it put on each link, IP headers included.
     pub sent_bytes: BTreeMap<String, u64>,
+    /// In dilated time, what it used while the load ran.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spent: Option<Spent>,
 }
 
 impl Usage {

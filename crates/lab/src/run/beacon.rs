@@ -1,5 +1,5 @@
-//! What the hosts of a run tell each other: that they are ready, when the load begins, and the time. They also pass bare
-//! datagrams along the longest path, to show the test bed's share of the latency.
+//! What the hosts of a run tell each other: that they are ready, when the load begins, the time and how fast it runs.
+//! They also pass bare datagrams along the longest path, to show the test bed's share of the latency.
 
 use std::{
     collections::BTreeSet,
@@ -10,12 +10,16 @@ use std::{
     time::Duration,
 };
 
+use rankcast_dilation::sleep_in_real_time;
 use serde::{Deserialize, Serialize};
 
-use super::clock::Clock;
-use crate::records::{Histogram, Micros, SECOND};
+use super::{
+    clock::Clock,
+    pace::{Change, Pace},
+};
+use crate::records::{Histogram, Micros, SECOND, Timers};
 
-/// The time between probes. A ping goes with every fifth.
+/// The real time between probes. A ping goes with every fifth.
 const TICK: Duration = Duration::from_millis(10);
 const TICKS_TO_PING: u64 = 5;
 /// Two clocks drift apart by no more than one part in so many.
@@ -30,11 +34,13 @@ enum Signal {
         host: usize,
         sent: Micros,
         is_ready: bool,
+        timers: Timers,
     },
     Pong {
         sent: Micros,
         now: Micros,
         zero: Option<Micros>,
+        changes: Vec<Change>,
     },
     /// To this place in the longest path.
     Probe {
@@ -69,6 +75,7 @@ pub struct Beacon {
     run: u64,
     path: Vec<usize>,
     clock: Clock,
+    pace: Option<Arc<Pace>>,
     heard: Mutex<Heard>,
 }
 
@@ -80,9 +87,10 @@ impl Beacon {
         run: u64,
         path: Vec<usize>,
         clock: Clock,
+        pace: Option<Arc<Pace>>,
     ) -> io::Result<Arc<Self>> {
         let socket = UdpSocket::bind(peers[host])?;
-        let beacon = Arc::new(Self { socket, peers, host, run, path, clock, heard: Mutex::default() });
+        let beacon = Arc::new(Self { socket, peers, host, run, path, clock, pace, heard: Mutex::default() });
         for work in [Self::call, Self::listen] {
             let beacon = Arc::clone(&beacon);
             thread::Builder::new().name("beacon".into()).spawn(move || work(&beacon))?;
@@ -131,17 +139,18 @@ impl Beacon {
         for tick in 0.. {
             if self.host != 0 && tick % TICKS_TO_PING == 0 {
                 let is_ready = self.heard().ready.contains(&self.host);
-                self.send(0, Signal::Ping { host: self.host, sent: self.clock.local(), is_ready });
+                let timers = self.pace.as_ref().map(|pace| pace.timers()).unwrap_or_default();
+                self.send(0, Signal::Ping { host: self.host, sent: self.clock.local(), is_ready, timers });
             }
             if self.path.first() == Some(&self.host) {
                 self.take(Signal::Probe { place: 0, sent: self.clock.now() });
             }
-            thread::sleep(TICK);
+            sleep_in_real_time(TICK);
         }
     }
 
     fn listen(&self) {
-        let mut buffer = [0; 256];
+        let mut buffer = [0; 1024];
         loop {
             if let Ok((len, from)) = self.socket.recv_from(&mut buffer)
                 && let Ok((run, signal)) = serde_json::from_slice::<(u64, _)>(&buffer[..len])
@@ -158,18 +167,25 @@ impl Beacon {
         let time = local + self.clock.offset();
         let is_loaded = heard.zero.is_some_and(|zero| zero <= time);
         match signal {
-            Signal::Ping { host, sent, is_ready } => {
+            Signal::Ping { host, sent, is_ready, timers } => {
                 heard.ready.extend((is_ready && host < self.peers.len()).then_some(host));
-                self.send(host, Signal::Pong { sent, now: time, zero: heard.zero });
+                let changes = self.pace.as_ref().map(|pace| pace.hear(host, timers)).unwrap_or_default();
+                self.send(host, Signal::Pong { sent, now: time, zero: heard.zero, changes });
             }
-            Signal::Pong { sent, now, zero } => {
+            Signal::Pong { sent, now, zero, changes } => {
                 // The answer was given at some time in the round trip, so its middle is off by half of that at most.
-                let (error, before) = ((local - sent + 1) / 2, heard.error(local));
+                let (error, offset) = ((local - sent + 1) / 2, now - sent.midpoint(local));
+                // Dilated clocks move apart a little whenever they change their pace, and then the earlier reading is void.
+                let apart = (offset - self.clock.offset()).abs();
+                let before = heard
+                    .error(local)
+                    .map(|before| if apart > before + error { apart + error } else { before });
                 heard.worst_error = heard.worst_error.max(before.filter(|_| is_loaded));
                 if before.is_none_or(|before| error < before) {
                     heard.fix = Some((local, error));
-                    self.clock.set_offset(now - sent.midpoint(local));
+                    self.clock.set_offset(offset);
                 }
+                self.pace.iter().for_each(|pace| pace.follow(&changes, self.clock.offset()));
                 heard.zero = heard.zero.or(zero);
             }
             Signal::Probe { place, sent } => match self.path.get(place.saturating_add(1)) {
@@ -198,8 +214,9 @@ mod tests {
         let (block, _claim) = claim_block().unwrap();
         let peers = Vec::from_iter((1..4).map(|host| SocketAddr::from((loopback(block, host), PORT))));
         let clocks = [7200, 3600, 9000].map(|seconds| Clock::new(seconds * SECOND));
-        let start =
-            |host: usize| Beacon::start(peers.clone(), host, 7, vec![1, 0, 0, 2], clocks[host]).unwrap();
+        let start = |host: usize| {
+            Beacon::start(peers.clone(), host, 7, vec![1, 0, 0, 2], clocks[host], None).unwrap()
+        };
         let hosts = [0, 1, 2].map(start);
         assert_eq!(hosts[1].ready(), Err(vec![0]));
         eventually(|| (hosts[0].ready() == Err(vec![2])).then_some(()));

@@ -17,13 +17,15 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::RngExt;
+use rankcast_dilation::{Machine, Timeline};
 use rankcast_node::Hooks;
+use rankcast_topology::Resources;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use super::embedded::Embedding;
 use crate::{
-    hooks::{Line, Post, PostOrders, Report, Throttle, WatchedDisk, cpu_time, wire_conditions},
+    hooks::{Line, Nic, Post, PostOrders, Report, Throttle, Trace, WatchedDisk, cpu_time, wire_conditions},
     records::{Folder, Journal, Micros, Received, Seen, Stamped, Usage, read_lines},
     scenario::{Conditions, LinkSpec},
     seeded,
@@ -41,6 +43,10 @@ pub struct Setup {
     pub post: PostOrders,
     pub links: Vec<LinkSpec>,
     pub real_links: bool,
+    /// Where the run's timeline is, if time is dilated.
+    pub timeline: Option<PathBuf>,
+    pub resources: Resources,
+    pub is_traced: bool,
     /// The least time between two savings of what the node has used.
     pub usage_period: Duration,
     pub embedding: Option<Embedding>,
@@ -84,6 +90,7 @@ struct Controls {
     setup: Setup,
     post: Post,
     throttle: Throttle,
+    trace: Option<Trace>,
     lines: BTreeMap<String, Line>,
     scribe: Sender<Errand>,
 }
@@ -95,6 +102,11 @@ pub fn node() -> Result<()> {
     let mut first = String::new();
     io::stdin().read_line(&mut first)?;
     let mut setup: Setup = serde_json::from_str(&first).context("only `lab run` starts this command")?;
+    if let Some(timeline) = &setup.timeline {
+        let Resources { cores, nic_mbit, .. } = setup.resources;
+        let cores = cores.unwrap_or(thread::available_parallelism()?.get() as u32);
+        rankcast_dilation::join(Timeline::open(timeline)?, Some(Machine { cores, nic_mbit }))?;
+    }
     setup.post.recall(&read_lines(&Folder(setup.records.clone()).seen(&setup.name))?);
     let (scribe, errands) = channel();
     let controls = Arc::new(Controls::new(setup, scribe));
@@ -120,6 +132,7 @@ fn beside(
 ) -> Result<()> {
     let controls = Arc::clone(controls);
     thread::Builder::new().name(name.into()).spawn(move || {
+        rankcast_dilation::set_charged(false);
         let failed = work(&controls).inspect_err(|error| eprintln!("{error:#}")).is_err();
         std::process::exit(failed.into())
     })?;
@@ -142,11 +155,16 @@ impl Controls {
             drop(reports.send(Errand::Report(report)));
         });
         let mut rng = seeded::rng(setup.seed, "links", &setup.name);
+        let nic = setup.resources.nic_mbit.filter(|_| !setup.real_links).map(Nic::new);
         let line = |link: &LinkSpec| {
-            (link.name.clone(), Line::new(setup.imposed(link, link.conditions), rng.random()))
+            (
+                link.name.clone(),
+                Line::new(setup.imposed(link, link.conditions), rng.random()).behind(nic.clone()),
+            )
         };
         Self {
             lines: setup.links.iter().map(line).collect(),
+            trace: setup.is_traced.then(Trace::default),
             setup,
             post,
             throttle: Throttle::default(),
@@ -156,6 +174,7 @@ impl Controls {
 
     fn hooks(&self) -> Result<Hooks> {
         let (post, throttle, lines) = (self.post.clone(), self.throttle.clone(), self.lines.clone());
+        let trace = self.trace.clone();
         let data = self.setup.folder.join(rankcast_node::folder::DATA);
         let notes = self
             .setup
@@ -165,7 +184,8 @@ impl Controls {
             .transpose()?;
         Ok(Hooks {
             machine: Some(Box::new(move |identity, lane, machine| {
-                throttle.wrap(post.wrap(identity, lane, machine))
+                let machine = throttle.wrap(post.wrap(identity, lane, machine));
+                trace.iter().fold(machine, |machine, trace| trace.wrap(identity, lane, machine))
             })),
             disk: Some(Box::new(move |disk| match notes {
                 Some(notes) => Box::new(WatchedDisk::new(disk, data, notes)),
@@ -198,6 +218,7 @@ impl Controls {
     fn keep_records(&self, errands: Receiver<Errand>) -> Result<()> {
         let (folder, name) = (Folder(self.setup.records.clone()), &self.setup.name);
         let mut seen = Journal::open(&folder.seen(name))?;
+        let mut marks = self.trace.as_ref().map(|_| Journal::open(&folder.trace(name))).transpose()?;
         let usage = OpenOptions::new().write(true).create(true).truncate(false).open(folder.usage(name))?;
         let (own_line, mut idle_cpu, mut said) = (usage.metadata()?.len(), None, BTreeSet::new());
         let mut say = |word: Word| {
@@ -220,8 +241,17 @@ impl Controls {
                 Errand::Report(Report::LastLie) => say(Word::LastLie(name.clone()))?,
                 Errand::Report(Report::Named(relay)) => say(Word::Named(relay))?,
                 Errand::Report(Report::Counters(counters)) => {
+                    if let Some((trace, journal)) = self.trace.as_ref().zip(marks.as_mut()) {
+                        trace.take().iter().try_for_each(|mark| journal.add(mark))?;
+                        journal.flush()?;
+                    }
+                    let spent = self.setup.timeline.as_ref().map(|_| rankcast_dilation::spent());
                     let line = Usage {
-                        cpu_us: idle_cpu.map_or(0, |idle| cpu_us() - idle),
+                        cpu_us: match &spent {
+                            Some(spent) => spent.threads.iter().map(|thread| thread.working_us).sum(),
+                            None => idle_cpu.map_or(0, |idle| cpu_us() - idle),
+                        },
+                        spent,
                         max_rss_bytes: peak_rss_bytes()?,
                         sent_bytes: self
                             .lines

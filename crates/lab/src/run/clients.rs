@@ -2,18 +2,17 @@
 
 use std::{
     io,
+    os::fd::AsFd,
     sync::{Arc, OnceLock, mpsc::Sender},
     thread,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use rankcast_client::{
     Client, Confirmer, Endpoint, Error, GapCause, Kind, Position, Publisher, Receipt, Start, State,
     Subscriber,
-};
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 use tokio::{
     io::AsyncReadExt,
@@ -40,7 +39,8 @@ const RINGS_A_FLIGHT: u32 = 8;
 
 /// A timer that keeps time to microseconds, where tokio's own have milliseconds.
 struct Alarm {
-    timer: pipe::Receiver,
+    timer: TimerFd,
+    rings: pipe::Receiver,
     rang: Instant,
     /// The least time between rings.
     gap: Duration,
@@ -49,17 +49,21 @@ struct Alarm {
 impl Alarm {
     fn new(gap: Duration) -> io::Result<Self> {
         let timer =
-            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
+            TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC | TimerFlags::TFD_NONBLOCK)?;
         // It reads like a pipe: eight bytes each time it rings.
-        pipe::Receiver::from_owned_fd_unchecked(timer).map(|timer| Self { timer, rang: Instant::now(), gap })
+        let rings = pipe::Receiver::from_owned_fd_unchecked(timer.as_fd().try_clone_to_owned()?)?;
+        Ok(Self { timer, rings, rang: Instant::now(), gap })
     }
 
     async fn sleep(&mut self, span: Duration) -> anyhow::Result<()> {
         if !span.is_zero() {
-            let span = span.max(self.gap.saturating_sub(self.rang.elapsed()));
-            let once = Itimerspec { it_interval: Timespec::default(), it_value: span.try_into()? };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
-            self.timer.read_u64().await?;
+            let until = (Instant::now() + span).max(self.rang + self.gap);
+            // In dilated time it may ring early.
+            while let Some(left) = until.checked_duration_since(Instant::now()).filter(|left| !left.is_zero())
+            {
+                self.timer.set(Expiration::OneShot(left.into()), TimerSetTimeFlags::empty())?;
+                self.rings.read_u64().await?;
+            }
             self.rang = Instant::now();
         }
         Ok(())
@@ -69,7 +73,11 @@ impl Alarm {
 /// Runs a client on one thread of its own. In a shared pool, each batch would wake several.
 fn alone(name: &str, client: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(client)).map(drop)
+    let run = move || {
+        rankcast_dilation::set_charged(true);
+        runtime.block_on(client);
+    };
+    thread::Builder::new().name(name.into()).spawn(run).map(drop)
 }
 
 /// Starts clients, which tell the conductor what they see.

@@ -5,7 +5,6 @@ use std::{
     env,
     fs::{self, File, OpenOptions},
     io::{self, ErrorKind, PipeWriter, Read, Write},
-    num::NonZeroUsize,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -23,6 +22,7 @@ use rustix::process::{Pid, Signal, kill_process, setpriority_process};
 use serde::Serialize;
 
 use super::{
+    Options,
     child::{Order, Setup},
     embedded::Embedding,
     remote::Listener,
@@ -76,11 +76,11 @@ impl Fleet {
         deployment: &Deployment,
         records: &Folder,
         words: PipeWriter,
-        embed: Option<NonZeroUsize>,
+        (options, timeline): (&Options, Option<&Path>),
     ) -> Result<Self> {
         let receivers = scenario.with_role(Role::Receiver).map(|node| &node.name);
         let receivers: BTreeSet<_> = receivers.filter(|name| site.nodes.contains(*name)).collect();
-        let crowded = receivers.len() > available_parallelism()?.get();
+        let crowded = receivers.len() > available_parallelism()?.get() && timeline.is_none();
         let member = |name: &String| {
             let folder = site.folder(name);
             if !folder.join(folder::TOPOLOGY).exists() {
@@ -96,7 +96,11 @@ impl Fleet {
             fs::create_dir_all(records.node(name))?;
             let keeps = scenario.with_role(Role::Keeper).any(|keeper| keeper.name == *name);
             let unsynced = keeps.then(Unsynced::new).transpose()?;
+            let spec = scenario.nodes.iter().find(|node| node.name == *name).expect("it is the scenario's");
             let setup = Setup {
+                timeline: timeline.map(Path::to_owned),
+                resources: spec.resources,
+                is_traced: options.trace,
                 name: name.clone(),
                 folder,
                 records: records.0.clone(),
@@ -106,10 +110,8 @@ impl Fleet {
                 links: scenario.links_of(name).cloned().collect(),
                 real_links: scenario.real_links,
                 usage_period: site.usage_period(),
-                embedding: embed.map_or(Ok(None), |cores| Embedding::new(scenario, name, cores))?,
-                orders: vec![Order::Processor(
-                    scenario.nodes.iter().find(|node| node.name == *name).and_then(|node| node.cpu_share),
-                )],
+                embedding: options.embed.map_or(Ok(None), |cores| Embedding::new(scenario, name, cores))?,
+                orders: vec![Order::Processor(spec.cpu_share)],
             };
             let unsynced = unsynced.map(|notes| (notes, seeded::rng(scenario.seed, "tears", name)));
             let yields = crowded && receivers.contains(name);

@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, iter::repeat};
 
 use anyhow::Result;
 
-use super::site::Site;
+use super::{Options, site::Site};
 use crate::{
     progress::Progress,
     records::{
-        Effect, Folder, Got, HostRecord, Journal, Micros, Published, Received, Stamped, Streaks, read_lines,
+        Dilated, Effect, Folder, Got, Handed, HostRecord, Journal, Micros, Published, Received, Stamped,
+        Streaks, is_traced, read_lines,
     },
     scenario::Scenario,
 };
@@ -21,7 +22,9 @@ pub struct Logbook<'a> {
     faults: Journal,
     clock: Journal,
     host: Journal,
-    /// One of several hosts folds its deliveries, since all of them would be too many to gather.
+    dilation: Option<Journal>,
+    handed: Option<Journal>,
+    /// One of several hosts, or a dilated one, folds its deliveries, since all of them would be too many to gather.
     pub streaks: Option<Streaks>,
     /// By the stream's place in the scenario.
     published: BTreeMap<usize, Journal>,
@@ -31,7 +34,7 @@ pub struct Logbook<'a> {
 
 impl<'a> Logbook<'a> {
     /// Opens this host's logs, and goes on from what they hold.
-    pub fn open(scenario: &'a Scenario, site: &Site, folder: &Folder) -> Result<Self> {
+    pub fn open(scenario: &'a Scenario, site: &Site, folder: &Folder, options: &Options) -> Result<Self> {
         let mut logbook = Self {
             scenario,
             progress: Progress::new(scenario),
@@ -39,6 +42,8 @@ impl<'a> Logbook<'a> {
             faults: Journal::open(&folder.faults())?,
             clock: Journal::open(&folder.clock())?,
             host: Journal::open(&folder.host())?,
+            dilation: options.dilate.map(|_| Journal::open(&folder.dilation())).transpose()?,
+            handed: options.trace.then(|| Journal::open(&folder.handed())).transpose()?,
             streaks: None,
             published: BTreeMap::new(),
             received: BTreeMap::new(),
@@ -87,6 +92,14 @@ impl<'a> Logbook<'a> {
 
     pub fn received(&mut self, receiver: usize, line: &Stamped<Received>) -> Result<()> {
         self.progress.received(&self.scenario.nodes[receiver].name, line.at, &line.what);
+        if let (Some(handed), &Received { stream, reader: 0, got: Got::Batch { seq, .. } }) =
+            (&mut self.handed, &line.what)
+            && is_traced(seq)
+        {
+            let (receiver, stream) =
+                (&self.scenario.nodes[receiver].name, &self.scenario.streams[stream].name);
+            handed.add(&Stamped { at: line.at, what: Handed { receiver, stream, seq } })?;
+        }
         let Some(journal) = self.received.get_mut(&receiver) else { return Ok(()) };
         Ok(match &mut self.streaks {
             Some(streaks) => {
@@ -109,6 +122,10 @@ impl<'a> Logbook<'a> {
         Ok(self.host.flush()?)
     }
 
+    pub fn dilation(&mut self, record: &Dilated) -> Result<()> {
+        Ok(self.dilation.iter_mut().try_for_each(|journal| journal.add(record))?)
+    }
+
     pub fn effect(&mut self, at: Micros, what: Effect) -> Result<()> {
         self.progress.effect(at, &what);
         self.faults.add(&Stamped { at, what })?;
@@ -118,8 +135,9 @@ impl<'a> Logbook<'a> {
     /// Saves every log, and that the lab was alive at this time.
     pub fn save(&mut self, now: Micros) -> Result<()> {
         self.clock.add(&now)?;
+        let journals = self.published.values_mut().chain(self.received.values_mut());
         let mut journals =
-            self.published.values_mut().chain(self.received.values_mut()).chain([&mut self.clock]);
+            journals.chain(&mut self.dilation).chain(&mut self.handed).chain([&mut self.clock]);
         Ok(journals.try_for_each(Journal::flush)?)
     }
 }

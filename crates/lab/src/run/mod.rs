@@ -10,6 +10,7 @@ mod embedded;
 mod fleet;
 mod gauge;
 mod logbook;
+mod pace;
 mod remote;
 mod reserve;
 mod site;
@@ -31,6 +32,8 @@ use clock::Clock;
 use conductor::Conductor;
 pub use conductor::Interrupted;
 pub(crate) use embedded::Embedding;
+pub use pace::Dilate;
+use pace::Pace;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use site::Site;
 pub(crate) use site::claim_block;
@@ -54,6 +57,17 @@ pub struct Options {
     /// Embed each receiver in its recorder, and confine the two to this many cores
     #[arg(long, value_name = "CORES", conflicts_with = "host")]
     pub embed: Option<NonZeroUsize>,
+    /// Slow every clock so many times, or with `auto` as little as the hosts allow, and hold each node to what it declares
+    #[arg(long, value_name = "D", conflicts_with = "embed", help_heading = "Dilated time")]
+    pub dilate: Option<Dilate>,
+    /// The dilated seconds that a thread pays for each second of processor time [default: as calibrated]
+    #[arg(long, value_name = "SHARE", requires = "dilate", help_heading = "Dilated time")]
+    pub charge: Option<f64>,
+    /// Record when a sample of the batches passes each node
+    // On, scripts/where_the_time_goes.py can split a latency into its phases. Off by default, as it writes a line for each
+    // flight at each relay. Turn it on to find what to speed up. See journal/where-the-time-goes.md.
+    #[arg(long, requires = "out", conflicts_with = "embed")]
+    pub trace: bool,
     /// Run only this host's share. It is a place in --hosts, from 0
     #[arg(long, value_name = "I", requires_all = ["hosts", "out"], help_heading = "Several hosts")]
     pub host: Option<usize>,
@@ -103,6 +117,7 @@ pub fn run(
 ) -> Result<Option<Records>> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, rustix::process::Rlimit { current: files.maximum, ..files })?;
+    let pace = Pace::start(scenario, options)?;
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
     let (notes, inbox) = channel();
     let (stop, interrupts) = (runtime.block_on(async { rankcast_service::stop_signal() })?, notes.clone());
@@ -130,8 +145,9 @@ pub fn run(
     if let Some((_, address)) = &site.console {
         eprintln!("While it runs, the console is at http://{address}");
     }
-    let ran = Conductor::new(scenario, options, (&site, deployment), &out, (clients, inbox, speak), status)
-        .and_then(Conductor::conduct);
+    let ran =
+        Conductor::new(scenario, (options, pace), (&site, deployment), &out, (clients, inbox, speak), status)
+            .and_then(Conductor::conduct);
     runtime.shutdown_background();
     drop(reserve);
     ran?;

@@ -39,6 +39,7 @@ pub struct Site {
     keepers: BTreeSet<String>,
     /// The folders that hold nodes' folders: the usual one, then the keepers'.
     roots: [PathBuf; 2],
+    is_dilated: bool,
     /// The monitor that serves the web console, and where.
     pub console: Option<(String, SocketAddr)>,
     /// Where each of several hosts has its beacon.
@@ -75,8 +76,16 @@ impl Site {
                 options.host.is_none() && deployment.mesh().nodes[&end.node].role == Role::Monitor
             });
         let console = monitor.map(|end| (deployment.mesh().node_name(end.node), end.address));
-        let mut site =
-            Self { nodes, console, keepers: keepers.collect(), roots, beacons, sweeper: None, _claim: claim };
+        let mut site = Self {
+            nodes,
+            console,
+            keepers: keepers.collect(),
+            roots,
+            is_dilated: options.dilate.is_some(),
+            beacons,
+            sweeper: None,
+            _claim: claim,
+        };
         site.prepare(scenario, options.start.is_none())?;
         Ok((site, deployment))
     }
@@ -147,8 +156,9 @@ impl Site {
     }
 
     /// How often nodes save what they have used, so that the host does a thousand savings a second at most.
+    /// Slow clocks see to that by themselves.
     pub fn usage_period(&self) -> Duration {
-        Duration::from_millis(self.nodes.len() as u64)
+        Duration::from_millis(if self.is_dilated { 0 } else { self.nodes.len() as u64 })
     }
 
     /// A node's folder.

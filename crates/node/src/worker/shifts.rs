@@ -3,10 +3,11 @@
 //! Handing a group to a disk thread and back takes two wake-ups, and the bytes change cores. Here a quick sync takes
 //! none. The threads are equals, as in the leader/followers pattern: one that finds its place taken becomes the follower.
 
-use std::{io, os::fd::OwnedFd, sync::Mutex, time::Duration};
+use std::{io, os::fd::AsFd, sync::Mutex, time::Duration};
 
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+use nix::{
+    poll::{PollFd, PollFlags, ppoll},
+    sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags},
 };
 
 use super::Worker;
@@ -28,7 +29,7 @@ const AT_ONCE: Duration = Duration::from_nanos(1);
 pub(crate) struct Shifts {
     vacant: Mutex<Vacant>,
     /// The follower sleeps on it.
-    timer: OwnedFd,
+    timer: TimerFd,
 }
 
 /// The jobs that neither thread is doing.
@@ -49,7 +50,8 @@ impl Drop for Release<'_> {
 
 impl Shifts {
     pub(crate) fn new(disk: Executor) -> io::Result<Self> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let timer =
+            TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC | TimerFlags::TFD_NONBLOCK)?;
         Ok(Self { vacant: Mutex::new(Vacant { worker: None, disk: Some(disk) }), timer })
     }
 
@@ -61,8 +63,11 @@ impl Shifts {
             self.lead(Box::new(worker), shared);
         }
         while !shared.is_stopped() {
-            // A signal ends the wait early, which at worst changes the shift early.
-            _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            // There is nothing to read after a signal, or if the timer has been set anew meanwhile.
+            _ = ppoll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], None, None);
+            if nix::unistd::read(&self.timer, &mut [0; 8]).is_err() {
+                continue;
+            }
             let worker = lock(&self.vacant).worker.take();
             worker.into_iter().for_each(|worker| self.lead(worker, shared));
         }
@@ -89,9 +94,8 @@ impl Shifts {
     }
 
     fn set_timer(&self, after: Duration) {
-        let it_value = Timespec { tv_sec: 0, tv_nsec: after.subsec_nanos().into() };
-        let once = Itimerspec { it_value, it_interval: Timespec::default() };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
+        self.timer
+            .set(Expiration::OneShot(after.into()), TimerSetTimeFlags::empty())
             .expect("the timer and its time are valid");
     }
 

@@ -48,7 +48,7 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
         /// Search for the highest rate at which every promise holds, with the worst receiver's p99.9 within this bound
-        #[arg(long, value_name = "MS", num_args = 0..=1, default_missing_value = "50", conflicts_with = "host")]
+        #[arg(long, value_name = "MS", num_args = 0..=1, default_missing_value = "50", conflicts_with_all = ["host", "dilate"])]
         find_rate: Option<f64>,
         #[command(flatten)]
         options: Options,
@@ -177,6 +177,7 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
 fn report(records: &Records, json: bool) -> Result<bool> {
     let summary = check(records);
     println!("{}", if json { serde_json::to_string(&summary)? } else { summary.to_string() });
+    anyhow::ensure!(!(summary.ok && summary.void), "the run is void, as too many of its timers were late");
     Ok(summary.ok)
 }
 

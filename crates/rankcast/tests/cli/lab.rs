@@ -299,3 +299,46 @@ fn a_fed_receiver_corrects_and_delivers_every_batch() {
     assert!(report["counters"]["corrected_at_t"].as_u64() > Some(0), "{report}");
     assert_eq!(processes(folder.path()), 0);
 }
+
+/// Runs a source, a relay and two receivers in dilated time. On a busy machine the run may be void, which makes no
+/// latency shorter.
+fn dilated(dilate: &str, declared: &str) -> Value {
+    let folder = tempdir().unwrap();
+    let mesh = r#"duration = 0.2
+        traffic = { rate = 20 }
+        node = [
+            { name = "s", role = "source" }, { name = "r", role = "relay" },
+            { name = "x", role = "receiver" }, { name = "y", role = "receiver" },
+        ]
+        link = [{ ends = ["s", "r"] }, { ends = ["r", "x"] }, { ends = ["r", "y"] }]"#;
+    fs::write(folder.path().join("s.toml"), format!("{mesh}\n{declared}")).unwrap();
+    let start = SystemTime::now();
+    let output = lab(folder.path(), &format!("run s.toml --dilate {dilate} --out out --json"));
+    let took = start.elapsed().unwrap().as_secs_f64();
+    let is_void = String::from_utf8_lossy(&output.stderr).contains("the run is void");
+    let ran = summary(&output, if is_void { 2 } else { 0 });
+    assert_eq!((&ran["ok"], &ran["delivered"], &ran["void"]), (&true.into(), &8.into(), &is_void.into()));
+    let factor = ran["dilation"].as_f64().unwrap();
+    assert!(took >= 0.2 * factor, "{took} s in {ran}");
+    let text = lab(folder.path(), "check out").stdout;
+    assert!(String::from_utf8_lossy(&text).contains(&format!("dilated {factor} times")));
+    for role in ["source", "keeper", "relay", "receiver"] {
+        let figures = ["max_cores", "max_gbit", "max_rss_mb"].map(|figure| ran[figure][role].as_f64());
+        assert!(figures.iter().all(|&figure| figure > Some(0.0)), "{role} in {ran}");
+    }
+    ran
+}
+
+#[test]
+fn a_dilated_receiver_takes_in_no_more_than_its_card_can() {
+    // A batch's 40 packets are 60,000 B, which take 32 ms at this rate.
+    let ran = dilated("25", "roles.receiver.nic_mbit = 15");
+    assert!(ran["dilation"] == 25.0 && ran["latency_ms"]["p50"].as_f64() >= Some(32.0), "{ran}");
+}
+
+#[test]
+fn a_dilated_relays_links_share_its_card() {
+    let ran = dilated("auto", "roles.relay.nic_mbit = 30");
+    // It takes the batch in for 16 ms, and then sends it out twice.
+    assert!(ran["latency_ms"]["max"].as_f64() >= Some(48.0), "{ran}");
+}

@@ -472,3 +472,21 @@ fn saved_records_get_the_same_verdict_even_with_a_torn_last_line() {
     std::fs::write(&log, std::fs::read_to_string(&log).unwrap() + "{\"at_us\":1").unwrap();
     assert_eq!(check(&Records::read(folder.path()).unwrap()), breaks(&records, &[Rule::Missing]));
 }
+
+#[test]
+fn a_dilated_run_is_void_if_over_one_in_a_hundred_of_any_hosts_timers_were_late() {
+    use crate::records::{Dilated, Spent, ThreadTime, Timers};
+    let mut records = clean("");
+    let thread = ThreadTime { working_us: 75_000_000, ..ThreadTime::default() };
+    let spent = Spent { threads: vec![thread; 2], sent_bytes: 1, received_bytes: 25_000_000_000 };
+    records.usage.insert("near".into(), vec![Usage { spent: Some(spent), ..Usage::default() }]);
+    let host =
+        |fired, late| Dilated { factor: 20.0, charge: 0.5, timers: Timers { fired, tardy: late, late } };
+    for (late, void) in [(10, false), (11, true)] {
+        records.dilations = vec![host(1_000_000, 0), host(1000, late)];
+        let summary = breaks(&records, &[]);
+        assert_eq!((summary.void, summary.to_string().contains("VOID")), (void, void));
+        let figures = ["dilation", "max_cores.receiver", "max_gbit.receiver"].map(|it| summary.figure(it));
+        assert_eq!(figures, [20.0, 1.5, 2.0].map(Some));
+    }
+}
