@@ -125,7 +125,9 @@ impl Progress {
                     (streak.request + streak.count - 1, streak.seq + streak.count);
                 self.delivered += streak.count;
             }
-            Got::Expired { next, .. } | Got::Voided { next, .. } => reading.next = next,
+            Got::Expired { next, .. } | Got::Voided { next, .. } | Got::Ambiguous { next, .. } => {
+                reading.next = next
+            }
             Got::Live => {
                 return self.unready -= usize::from(!std::mem::replace(&mut reading.been_live, true));
             }

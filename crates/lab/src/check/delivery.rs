@@ -138,6 +138,13 @@ impl Subscription<'_> {
                     accounted.voided.push(first..next);
                     (first, next)
                 }
+                // The lab addresses every batch to all, so none can be in doubt, and this word excuses no loss.
+                Got::Ambiguous { first, next } => {
+                    judge.fail(Rule::UnjustifiedGap, || {
+                        format!("{who}: told that {first} may be addressed to others")
+                    });
+                    (first, next)
+                }
                 Got::Broken { ref cause } => {
                     judge.fail(Rule::OutOfOrder, || format!("{who}: the subscription ended: {cause}"));
                     continue;

@@ -202,6 +202,8 @@ pub enum Got {
     Expired { first: u64, next: u64 },
     /// Notice that a restart of the log gave those numbers up.
     Voided { first: u64, next: u64 },
+    /// Word that the receiver cannot tell whether those numbers are addressed to it.
+    Ambiguous { first: u64, next: u64 },
     /// Notice that it resumed from a position with no history.
     Unvouched,
     /// The lab started again, and had kept only the number of this position.
@@ -222,7 +224,9 @@ impl Got {
         match self {
             Self::Batch { seq, .. } => Some(seq.saturating_add(1)),
             Self::Streak(streak) => Some(streak.seq.saturating_add(streak.count)),
-            Self::Expired { next, .. } | Self::Voided { next, .. } => Some(*next),
+            Self::Expired { next, .. } | Self::Voided { next, .. } | Self::Ambiguous { next, .. } => {
+                Some(*next)
+            }
             _ => None,
         }
     }

@@ -246,7 +246,10 @@ fn got(kind: &Kind) -> Got {
             age: batch.age.map(|age| age.as_micros() as Micros),
             stale: batch.stale,
         },
-        Kind::Gap { seqs, cause: GapCause::Ambiguous | GapCause::Expired, .. } => {
+        Kind::Gap { seqs, cause: GapCause::Ambiguous, .. } => {
+            Got::Ambiguous { first: seqs.start, next: seqs.end }
+        }
+        Kind::Gap { seqs, cause: GapCause::Expired, .. } => {
             Got::Expired { first: seqs.start, next: seqs.end }
         }
         Kind::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {

@@ -406,7 +406,10 @@ pub fn got(delivery: &Delivery) -> Got {
             age: age.map(|age| age.as_micros() as Micros),
             stale: *stale,
         },
-        Delivery::Gap { seqs, cause: GapCause::Ambiguous | GapCause::Expired, .. } => {
+        Delivery::Gap { seqs, cause: GapCause::Ambiguous, .. } => {
+            Got::Ambiguous { first: seqs.start, next: seqs.end }
+        }
+        Delivery::Gap { seqs, cause: GapCause::Expired, .. } => {
             Got::Expired { first: seqs.start, next: seqs.end }
         }
         Delivery::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {

@@ -490,3 +490,14 @@ fn a_dilated_run_is_void_if_over_one_in_a_hundred_of_any_hosts_timers_were_late(
         assert_eq!(figures, [20.0, 1.5, 2.0].map(Some));
     }
 }
+
+#[test]
+fn an_ambiguous_gap_does_not_pass_for_an_expiry() {
+    let mut records = clean("");
+    cut_near(&mut records, 0.0, 40.0);
+    expire_first_three(&mut records);
+    assert_eq!(breaks(&records, &[]).expired, 3);
+    near(&mut records)[1].what.got = Got::Ambiguous { first: 1, next: 4 };
+    let summary = check(&records);
+    assert!(summary.broken.contains_key(&Rule::UnjustifiedGap) && summary.expired == 0, "{summary}");
+}
