@@ -128,7 +128,7 @@ fn a_run_from_now_gets_no_older_batch_of_a_stream_that_was_made_beyond_a_cut() {
     // A stream is made and used where the receiver cannot hear of it.
     grid.kill("relay-1 relay-2");
     grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok("topology apply --yes --wait 0s --via source-2");
+    grid.ok("topology apply --yes --wait 0s --via source-2 --give-up south");
     eventually("the new stream", || grid.ok("status source-2").contains("east"));
     grid.pipe("publish source-2 --timeout 50s", b"old");
     grid.kill(SOUTH);

@@ -287,7 +287,7 @@ fn a_position_holds_however_its_stream_is_spelt() {
 fn a_position_holds_when_letters_that_are_not_ascii_change_case() {
     let grid = Grid::running();
     grid.edit("topology.toml", "\"north\"", "\"Öst\"");
-    grid.ok("topology apply --yes --all --wait 50s");
+    grid.ok("topology apply --yes --give-up north --all --wait 50s");
     grid.publish("a b c");
     let next = |more: &str| grid.ok(&format!("{SUBSCRIBE} --count 1{more}"));
     assert_eq!(next(""), "a");
