@@ -13,3 +13,11 @@ Found by a tester (a model) of the clients, on real processes. It was a regressi
 **Cost.** After such a swap, the commands of the first 10 s end in doubt, so the finder's script still fails. Until then, nothing tells the new RTU's answer from a panel's.
 
 **Test.** `an_originator_is_demanded_of_a_station_that_has_given_one…`. Only the tester's script was seen to fail without the fix.
+
+**Still open,** with the expected failure `the_first_command_is_confirmed_once_an_rtu_with_originators_is_replaced_by_one_without`. These were weighed, and none built:
+
+| way to tell a new RTU from a local panel | why not |
+| --- | --- |
+| Pass the answer on if no other has come after 9 s | If the old RTU dropped the command, a panel's answer passes for it. That trades silence for a wrong answer. |
+| Probe with a test command or an interrogation, and see whether the originator comes back | An RTU may mirror those whole and build its answers to commands afresh, or the other way round. A wrong guess silences it for good, or lets a panel answer. |
+| Probe with a deactivation of an object that does not exist | It takes the path of a command, but the gateway would send an RTU commands that no master gave. |

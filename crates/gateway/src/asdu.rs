@@ -18,7 +18,7 @@ pub mod cause {
 }
 
 /// The type of a general interrogation.
-pub const INTERROGATION: u8 = 100;
+const INTERROGATION: u8 = 100;
 /// The common address of all stations at once.
 pub const EVERY_STATION: u16 = u16::MAX;
 /// What an APDU of 253 bytes leaves.
@@ -75,6 +75,11 @@ impl Asdu {
             .then(|| self.0[HEAD_BYTES + value - 1] & SELECT != 0)
     }
 
+    /// Whether it is an interrogation, or an answer to one.
+    pub fn is_interrogation(&self) -> bool {
+        self.type_id() == INTERROGATION && self.0[1] == 1 && self.0.len() == HEAD_BYTES + 1
+    }
+
     pub fn originator(&self) -> u8 {
         self.0[3]
     }
@@ -117,6 +122,11 @@ impl Asdu {
 
     fn time_tag_bytes(&self) -> usize {
         if self.type_id() >= 58 { TIME_TAG_BYTES } else { 0 }
+    }
+
+    /// The same for another station.
+    pub fn for_station(&self, common_address: u16) -> Self {
+        Self([&self.0[..4], &common_address.to_le_bytes(), &self.0[6..]].concat())
     }
 
     /// The same with another cause.

@@ -1,16 +1,14 @@
 //! Takes each command of every master across the mesh, in order for each station.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
-use rankcast_client::{
-    Confirmer, Endpoint, Error, Publisher, Receipt, Unconfirmed, Wait, clock, proto::Description,
-};
+use rankcast_client::{Confirmer, Endpoint, Wait, clock};
 use tokio::{
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tracing::{info, warn};
@@ -18,16 +16,18 @@ use tracing::{info, warn};
 use crate::{
     asdu::{Asdu, cause},
     master::MOST_OPEN,
-    message::{Answer, CONSUMER, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
+    message::{Answer, CONSUMER, NO_COMMAND, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
+    outbox::Failure,
     pace::Pace,
     precedence::TOGETHER,
+    sender::{Letter, Number, Sender},
 };
 
-/// How long a source that serves is waited for.
-const TO_OPEN: Duration = Duration::from_secs(30);
-const CHECK_AGAIN: Duration = Duration::from_secs(1);
+/// The interrogations that may be open, which is one for each address, and those that may be ahead of a command at the source.
+const MOST_INTERROGATIONS: usize = 1 << 16;
+const INTERROGATIONS_AT_ONCE: usize = 4;
 
-/// One command from a master.
+/// One command from a master, or its interrogation of one station.
 pub struct Command {
     pub asdu: Asdu,
     pub receiver: String,
@@ -39,17 +39,14 @@ pub struct Command {
 }
 
 pub struct Carrier {
-    sources: Vec<Endpoint>,
-    described: watch::Receiver<Description>,
-    publisher: Mutex<Publisher>,
-    confirmer: Confirmer,
-    /// Waits for terminations are many and long, and would fill the call that new commands' need.
-    terminations: Confirmer,
-    /// The receivers that the topology no longer has, each with the source's words. A batch for one would end the publisher.
-    gone: watch::Sender<BTreeMap<String, String>>,
+    sender: Arc<Sender>,
+    /// Waits for terminations and interrogations are many and long, and would fill the call that new commands' need.
+    background: Confirmer,
     valid_for: Duration,
     room: Arc<Semaphore>,
-    pace: std::sync::Mutex<Pace>,
+    interrogation_room: Arc<Semaphore>,
+    interrogation_turns: Semaphore,
+    pace: Mutex<Pace>,
     /// Each with its time to start, and its place in the `room`.
     admitted: mpsc::UnboundedSender<(Command, Duration, OwnedSemaphorePermit)>,
 }
@@ -61,31 +58,17 @@ struct Turn {
     own: oneshot::Sender<()>,
 }
 
-pub async fn open(sources: &[Endpoint]) -> Result<Publisher, Error> {
-    Publisher::temporary(sources.to_vec()).give_up_after(TO_OPEN).open().await
-}
-
 impl Carrier {
-    pub fn start(
-        sources: Vec<Endpoint>,
-        described: watch::Receiver<Description>,
-        publisher: Publisher,
-        valid_for: Duration,
-    ) -> Arc<Self> {
-        let (confirmer, terminations) = (publisher.confirmer().clone(), Confirmer::new("", sources.clone()));
+    pub fn start(sources: Vec<Endpoint>, sender: Arc<Sender>, valid_for: Duration) -> Arc<Self> {
         let (admitted, commands) = mpsc::unbounded_channel();
-        let (publisher, room, pace) =
-            (publisher.into(), Semaphore::new(MOST_OPEN).into(), Default::default());
         let carrier = Arc::new(Self {
-            sources,
-            described,
-            publisher,
-            confirmer,
-            terminations,
-            gone: Default::default(),
+            sender,
+            background: Confirmer::new("", sources),
             valid_for,
-            room,
-            pace,
+            room: Semaphore::new(MOST_OPEN).into(),
+            interrogation_room: Semaphore::new(MOST_INTERROGATIONS).into(),
+            interrogation_turns: Semaphore::new(INTERROGATIONS_AT_ONCE),
+            pace: Mutex::default(),
             admitted,
         });
         tokio::spawn(carrier.clone().prepare_in_order(commands));
@@ -97,39 +80,58 @@ impl Carrier {
         let Ok(place) = self.room.clone().try_acquire_owned() else {
             return command.refuse("too many commands are open");
         };
-        match self.paced(|pace, rate| pace.admit(rate, command.came, self.valid_for, clock::now())) {
+        // On a crowded stream the outbox sets the pace, and a booked start would only age the command.
+        let start = match self.sender.is_crowded() {
+            true => Some(clock::now()),
+            false => self.paced(|pace, rate| pace.admit(rate, command.came, self.valid_for, clock::now())),
+        };
+        match start {
             Some(start) => _ = self.admitted.send((command, start, place)),
             None => command.refuse("the stream's `rate` leaves no room for it in time"),
         }
     }
 
-    /// Finds out which of these receivers are gone, at each new topology.
-    pub async fn watch_receivers(self: Arc<Self>, receivers: BTreeSet<String>) {
-        let mut described = self.described.clone();
-        loop {
-            // The source that answered may have lacked the latest version, so those that it called gone are asked about again.
-            let Ok(new) = timeout(CHECK_AGAIN, described.changed()).await.ok().transpose() else { return };
-            for receiver in receivers
-                .iter()
-                .filter(|&receiver| new.is_some() || self.gone.borrow().contains_key(receiver))
-            {
-                match self.confirmer.check(&Wait::of([receiver])).await {
-                    Ok(_) => self.gone.send_modify(|gone| _ = gone.remove(receiver)),
-                    Err(Error::Refused(why)) => {
-                        self.gone.send_modify(|gone| _ = gone.insert(receiver.clone(), why))
-                    }
-                    Err(_) => {
-                        sleep(CHECK_AGAIN).await;
-                        described.mark_changed();
-                    }
-                }
+    /// Asks a station's RTU, with the room that commands leave. It has no points to tell of, so it terminates at once.
+    pub fn interrogate(self: &Arc<Self>, mut interrogation: Command) {
+        let Ok(place) = self.interrogation_room.clone().try_acquire_owned() else {
+            return interrogation.refuse("too many interrogations are open");
+        };
+        let carrier = self.clone();
+        tokio::spawn(async move {
+            let (_place, turn) = (place, carrier.interrogation_turns.acquire().await);
+            while let Some(busy_until) = carrier.paced(|pace, rate| pace.book_spare(rate, clock::now())) {
+                wait_until(busy_until).await;
             }
-        }
+            if interrogation.master.is_closed() {
+                return;
+            }
+            // It operates nothing, so it may have waited for any time.
+            (interrogation.came, interrogation.read) = (clock::now(), clock::now());
+            let (Command { asdu, master, .. }, until) =
+                (&interrogation, interrogation.came + carrier.valid_for);
+            let seq = interrogation
+                .numbered(carrier.send(&interrogation, Request::Prepare(asdu.clone()), until), until)
+                .await;
+            drop(turn);
+            match interrogation.reply(seq, &carrier.background, until).await {
+                Answer::Rtu(said) if said.is_negative() => {
+                    _ = master.send(asdu.refused(said.cause()));
+                    return;
+                }
+                Answer::Rtu(_) => {}
+                // A gateway of release 0.6.0 passes none on, and says this only while its RTU is connected.
+                Answer::Refused(why) if why == NO_COMMAND => {}
+                Answer::Refused(why) | Answer::InDoubt(why) => return interrogation.refuse(&why),
+                Answer::Prepared(_) => return interrogation.refuse("the reply is no confirmation"),
+            }
+            [cause::CONFIRMATION, cause::TERMINATION]
+                .into_iter()
+                .for_each(|it| _ = master.send(asdu.mirrored(it)));
+        });
     }
 
     fn paced<T>(&self, act: impl FnOnce(&mut Pace, u32) -> T) -> T {
-        let rate = self.described.borrow().rates.first().copied().unwrap_or_default();
-        act(&mut self.pace.lock().expect("no holder panics"), rate)
+        act(&mut self.pace.lock().expect("no holder panics"), self.sender.rate())
     }
 
     async fn prepare_in_order(
@@ -140,13 +142,13 @@ impl Carrier {
         while let Some((command, start, place)) = commands.recv().await {
             wait_until(start).await;
             let (asked, stale_at) = (clock::now(), command.came + self.valid_for);
-            let sent = self.send(&command, Request::Prepare(command.asdu.clone()), stale_at).await;
+            let number = self.send(&command, Request::Prepare(command.asdu.clone()), stale_at);
             let ((own, ended), carrier) = (oneshot::channel(), self.clone());
             let turn = Turn { before: latest.insert(command.asdu.common_address(), ended), own };
             tokio::spawn(async move {
-                let seq = carrier.number(&command, sent, stale_at).await;
+                let seq = command.numbered(number, stale_at).await;
                 let is_in_log_order = clock::now() <= command.came + TOGETHER;
-                let prepared = command.reply(seq, &carrier.confirmer, stale_at).await;
+                let prepared = command.reply(seq, &carrier.sender.confirmer, stale_at).await;
                 if let Answer::Prepared(_) = prepared {
                     carrier.paced(|pace, _| pace.measure(clock::now().saturating_sub(asked), clock::now()));
                 }
@@ -175,17 +177,12 @@ impl Carrier {
             Answer::Rtu(_) => return command.refuse("the reply is no ticket"),
         };
         let stale_at = *came + self.valid_for;
-        let sent = self.send(command, ticket.commit(is_in_log_order), stale_at).await;
+        let number = self.send(command, ticket.commit(is_in_log_order), stale_at);
         drop(own);
-        let seq = self.number(command, sent, stale_at + TO_CONFIRM).await;
-        let confirmation = match command.reply(seq, &self.confirmer, stale_at + TO_CONFIRM).await {
+        let seq = command.numbered(number, stale_at + TO_CONFIRM).await;
+        let confirmation = match command.reply(seq, &self.sender.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
-            Answer::Refused(why) => {
-                if clock::now() >= stale_at {
-                    self.paced(|pace, _| pace.note_crowding(clock::now()));
-                }
-                return command.refuse(&why);
-            }
+            Answer::Refused(why) => return command.refuse(&why),
             Answer::InDoubt(why) => return command.doubt(&why),
             _ => return command.doubt("the reply is no confirmation of it"),
         };
@@ -199,9 +196,8 @@ impl Carrier {
 
     async fn finish(&self, command: &Command, ticket: Ticket, until: Duration) {
         wait_until(self.paced(|pace, rate| pace.book(1, rate, clock::now()))).await;
-        let sent = self.send(command, Request::Finish(ticket), until).await;
-        let seq = self.number(command, sent, until).await;
-        if let Answer::Rtu(end) = command.reply(seq, &self.terminations, until).await
+        let seq = command.numbered(self.send(command, Request::Finish(ticket), until), until).await;
+        if let Answer::Rtu(end) = command.reply(seq, &self.background, until).await
             && end.subject() == command.asdu.subject()
             && end.cause() == cause::TERMINATION
         {
@@ -209,44 +205,9 @@ impl Carrier {
         }
     }
 
-    /// Waits for a request's number in the log `until` that time on [`clock::now`].
-    async fn number(
-        &self,
-        command: &Command,
-        sent: Result<Receipt, String>,
-        until: Duration,
-    ) -> Result<u64, Answer> {
-        let (receipt, began) = (sent.map_err(Answer::Refused)?, clock::now());
-        self.paced(|pace, _| pace.send(began));
-        let seq = command.within(until, async { Ok(receipt.await?.number()?) }).await;
-        self.paced(|pace, _| pace.settle(began, seq.is_ok().then(clock::now)));
-        seq
-    }
-
-    /// Queues a request, unless that takes `until` that time on [`clock::now`]. An error says why it was not sent.
-    async fn send(&self, command: &Command, request: Request, until: Duration) -> Result<Receipt, String> {
-        self.gone.borrow().get(&command.receiver).cloned().map_or(Ok(()), Err)?;
-        let (made, valid_for) = match (&request, clock::now()) {
-            (Request::Commit(_) | Request::CommitInLogOrder(_), now) => {
-                let held = now.saturating_sub(command.read);
-                (command.came + held, self.valid_for.saturating_sub(held))
-            }
-            _ => (command.came, self.valid_for),
-        };
-        let queued = async {
-            let (mut publisher, mut is_new) = (self.publisher.lock().await, false);
-            loop {
-                let (to, payload) = (vec![command.receiver.clone()], serde_json::json!(request).to_string());
-                match publisher.send_made_to(Some(to), payload.into(), Some(valid_for), made).await {
-                    // A publisher ends with its first failure.
-                    Err(_) if !is_new => (*publisher, is_new) = (open(&self.sources).await?, true),
-                    sent => return sent,
-                }
-            }
-        };
-        let late = "it could not be sent in time";
-        let patience = until.checked_sub(clock::now()).ok_or(late)?;
-        timeout(patience, queued).await.or(Err(late))?.map_err(|why| why.to_string())
+    fn send(&self, command: &Command, request: Request, until: Duration) -> Number {
+        let Command { receiver, came, read, .. } = command;
+        self.sender.send(Letter { request, receiver: receiver.clone(), came: *came, read: *read }, until)
     }
 }
 
@@ -266,6 +227,16 @@ async fn wait_until(time: Duration) {
 }
 
 impl Command {
+    /// Waits for a request's number in the log `until` that time on [`clock::now`].
+    async fn numbered(&self, number: Number, until: Duration) -> Result<u64, Answer> {
+        match timeout(until.saturating_sub(clock::now()), number).await {
+            Ok(Ok(Ok(seq))) => Ok(seq),
+            Ok(Ok(Err(Failure { why, is_in_doubt: false }))) => Err(Answer::Refused(why)),
+            Ok(Ok(Err(Failure { why, is_in_doubt: true }))) => Err(Answer::InDoubt(why)),
+            _ => Err(Answer::InDoubt("the source has not committed it in time".into())),
+        }
+    }
+
     /// Waits for the reply to a request `until` that time.
     async fn reply(&self, seq: Result<u64, Answer>, confirmer: &Confirmer, until: Duration) -> Answer {
         let seq = match seq {
@@ -280,30 +251,17 @@ impl Command {
                 _ => confirmer.replies(seq, &wait.taken_by(CONSUMER)).await,
             }
         };
-        match self.within(until, replies).await {
+        match timeout(until.saturating_sub(clock::now()), replies).await {
             // The name has become a group's since the start, and a member's RTU may have the same common address.
-            Ok(replies) if replies.iter().any(|reply| !is_same_name(&reply.receiver, &self.receiver)) => {
+            Ok(Ok(replies)) if replies.iter().any(|reply| !is_same_name(&reply.receiver, &self.receiver)) => {
                 Answer::InDoubt(is_a_group(&self.receiver))
             }
-            Ok(replies) => {
+            Ok(Ok(replies)) => {
                 let answer = replies.first().and_then(|reply| serde_json::from_slice(&reply.payload).ok());
                 answer.unwrap_or_else(|| Answer::InDoubt("a consumer that is no gateway has replied".into()))
             }
-            Err(failure) => failure,
-        }
-    }
-
-    /// Runs one step of a request. An error is what its failure says of the command.
-    async fn within<T>(
-        &self,
-        until: Duration,
-        step: impl Future<Output = Result<T, Unconfirmed>>,
-    ) -> Result<T, Answer> {
-        match timeout(until.saturating_sub(clock::now()), step).await {
-            Ok(Ok(done)) => Ok(done),
-            Ok(Err(Unconfirmed::Failed(Error::NotSent(why)))) => Err(Answer::Refused(why)),
-            Ok(Err(why)) => Err(Answer::InDoubt(why.to_string())),
-            Err(_) => Err(Answer::InDoubt(format!("no reply has come from {} in time", self.receiver))),
+            Ok(Err(why)) => Answer::InDoubt(why.to_string()),
+            Err(_) => Answer::InDoubt(format!("no reply has come from {} in time", self.receiver)),
         }
     }
 

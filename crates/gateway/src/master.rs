@@ -20,9 +20,10 @@ use tracing::{info, warn};
 
 use crate::{
     arrivals::{Arrivals, Line, Verdict},
-    asdu::{Asdu, EVERY_STATION, INTERROGATION, cause},
+    asdu::{Asdu, EVERY_STATION, cause},
     carrier::{self, Carrier, Command},
     connection::{Connection, LOOK_EVERY, drained_now},
+    sender::Sender,
     session::Session,
 };
 
@@ -57,9 +58,9 @@ pub async fn run(
     valid_for: Duration,
 ) -> Result<()> {
     let stations = read_stations(stations)?;
-    let publisher = carrier::open(&sources).await?;
+    let sender = Sender::start(sources.clone(), described, valid_for).await?;
     for (receiver, row) in stations.values() {
-        let cause = match publisher.confirmer().check(&Wait::of([receiver])).await {
+        let cause = match sender.confirmer.check(&Wait::of([receiver])).await {
             Ok(meant) if matches!(&meant[..], [one] if carrier::is_same_name(one, receiver)) => continue,
             // Whichever of them answered first would carry the command out.
             Ok(_) => carrier::is_a_group(receiver),
@@ -72,8 +73,8 @@ pub async fn run(
     info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
     let masters = Arc::new(Semaphore::new(MOST_MASTERS));
     let receivers = stations.values().map(|(receiver, _)| receiver.clone());
-    let carrier = Carrier::start(sources, described, publisher, valid_for);
-    tokio::spawn(carrier.clone().watch_receivers(receivers.collect()));
+    tokio::spawn(sender.clone().watch_receivers(receivers.collect()));
+    let carrier = Carrier::start(sources, sender, valid_for);
     let gateway = Arc::new(Gateway { stations, carrier, arrivals: Mutex::new(Arrivals::new()) });
     tokio::spawn(gateway.clone().count_looks());
     let (mut drained, mut line) = (clock::now(), LISTENER);
@@ -132,13 +133,19 @@ impl Gateway {
                 }
             };
             for asdu in asdus {
-                match self.route(&asdu) {
-                    Ok(receiver) => {
-                        let (came, read, station) = (connection.drained, clock::now(), asdu.common_address());
-                        let command = Command { asdu, receiver, came, read, master: master.clone() };
-                        self.order(|arrivals| arrivals.read(line, station, command, read));
+                let (came, read) = (connection.drained, clock::now());
+                let stations = self.route(&asdu).unwrap_or_else(|refusal| {
+                    warn!("{asdu}: refused with cause {refusal}, as it is no command for a listed station");
+                    connection.session.send(asdu.refused(refusal), Instant::now());
+                    Vec::new()
+                });
+                for (station, receiver) in stations {
+                    let (asdu, master) = (asdu.for_station(station), master.clone());
+                    let command = Command { asdu, receiver, came, read, master };
+                    match command.asdu.is_interrogation() {
+                        true => self.carrier.interrogate(command),
+                        false => self.order(|arrivals| arrivals.read(line, station, command, read)),
                     }
-                    Err(own) => own.into_iter().for_each(|it| connection.session.send(it, Instant::now())),
                 }
             }
         }
@@ -163,23 +170,17 @@ impl Gateway {
         }
     }
 
-    /// The receiver that an ASDU is for, or else this gateway's own answers to it.
-    fn route(&self, asdu: &Asdu) -> Result<String, Vec<Asdu>> {
-        let is_interrogation = (asdu.type_id(), asdu.cause()) == (INTERROGATION, cause::ACTIVATION);
-        let refusal = match self.stations.get(&asdu.common_address()) {
-            None if is_interrogation && asdu.common_address() != EVERY_STATION => {
-                cause::UNKNOWN_COMMON_ADDRESS
-            }
-            // It has no points to tell of, and masters wait for that before they command.
-            _ if is_interrogation => {
-                return Err(vec![asdu.mirrored(cause::CONFIRMATION), asdu.mirrored(cause::TERMINATION)]);
-            }
-            _ if asdu.selects().is_none() => cause::UNKNOWN_TYPE,
-            _ if !matches!(asdu.cause(), cause::ACTIVATION | cause::DEACTIVATION) => cause::UNKNOWN_CAUSE,
-            None => cause::UNKNOWN_COMMON_ADDRESS,
-            Some((receiver, _)) => return Ok(receiver.clone()),
+    /// The stations that an ASDU is for, with their receivers, or else the cause of its refusal.
+    fn route(&self, asdu: &Asdu) -> Result<Vec<(u16, String)>, u8> {
+        let addresses = match (asdu.common_address(), asdu.cause()) {
+            (EVERY_STATION, cause::ACTIVATION) if asdu.is_interrogation() => 0..=EVERY_STATION,
+            (one, cause::ACTIVATION) if asdu.is_interrogation() => one..=one,
+            _ if asdu.selects().is_none() => return Err(cause::UNKNOWN_TYPE),
+            (one, cause::ACTIVATION | cause::DEACTIVATION) => one..=one,
+            _ => return Err(cause::UNKNOWN_CAUSE),
         };
-        warn!("{asdu}: refused with cause {refusal}, as it is no command for a listed station");
-        Err(vec![asdu.refused(refusal)])
+        let stations =
+            self.stations.range(addresses).map(|(&address, (receiver, _))| (address, receiver.clone()));
+        Some(Vec::from_iter(stations)).filter(|it| !it.is_empty()).ok_or(cause::UNKNOWN_COMMON_ADDRESS)
     }
 }

@@ -15,6 +15,9 @@ pub const TO_TERMINATE: Duration = Duration::from_secs(30);
 /// An RTU that has not confirmed a command in this time never will. Until then, an equal command's confirmation is in doubt.
 pub const NEVER: Duration = Duration::from_secs(60);
 
+/// Why a prepare is refused that is neither a command nor an interrogation.
+pub const NO_COMMAND: &str = "it is no command";
+
 /// How every ticket starts. A master's gateway of release 0.6.0 reads the first half to mean that this one knows
 /// [`Request::CommitInLogOrder`], and doubts answers if the second half changes.
 const TICKET_START: [u8; 8] = *b"log1\0\0\0\0";
@@ -42,6 +45,7 @@ impl Ticket {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Hold this command, and do nothing yet. The batch dates from the earliest that the command can have come.
+    /// An interrogation operates nothing, so it needs no ticket: give it to the RTU, and answer with the confirmation.
     #[serde(rename = "iec104_prepare")]
     Prepare(Asdu),
     /// Give it to the RTU, and answer with the confirmation. The batch turns stale when the first does, and its `valid_for` is

@@ -12,11 +12,13 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
+    asdu::cause,
     carrier::is_same_name,
     connection::Connection,
-    message::{Answer, CONSUMER, NEVER, Request, Ticket},
+    message::{Answer, CONSUMER, NEVER, Request, TO_CONFIRM, Ticket},
     notes::{self, Inherited, Notes},
     precedence::{Dates, OVERTAKEN, Precedence},
+    sender::gateway_of,
     session::Session,
     tickets::Tickets,
 };
@@ -34,7 +36,7 @@ struct Gateway {
     receiver: Endpoint,
     notes: Notes,
     streams: watch::Receiver<Vec<String>>,
-    /// A sender is known by its stream and its publisher.
+    /// A sender is known by its stream and its gateway.
     precedence: Precedence<(String, String)>,
     subscriber: Subscriber,
     /// The subscriber's streams, with those that have gone since.
@@ -215,11 +217,17 @@ impl Gateway {
             (Request::Prepare(_), Some(obstacle)) => {
                 self.tickets.answers.push((asker, Answer::Refused(obstacle.into())))
             }
+            (Request::Prepare(asdu), None)
+                if asdu.is_interrogation() && asdu.cause() == cause::ACTIVATION =>
+            {
+                self.tickets.interrogate(asker, asdu.clone(), now + valid_for.min(TO_CONFIRM), now);
+                rtu.expect("no RTU is an obstacle").send(asdu, now);
+            }
             (Request::Prepare(command), None) => {
                 self.tickets.prepare(asker, Ticket::draw()?, command, dates);
             }
             (Request::Commit(ticket) | Request::CommitInLogOrder(ticket), _) => {
-                let sender = (asker.0.clone(), batch.publisher.clone());
+                let sender = (asker.0.clone(), gateway_of(&batch.publisher).to_owned());
                 let (is_overtaken, read) =
                     self.tickets.command(ticket).map_or((false, now), |(command, prepare)| {
                         let (came, read) = prepare.came_and_read(dates);

@@ -6,7 +6,7 @@ use crate::{
     asdu::{Asdu, cause},
     awaited::{Awaited, Settled},
     master::MOST_OPEN,
-    message::{Answer, NEVER, TO_CONFIRM, TO_TERMINATE, Ticket},
+    message::{Answer, NEVER, NO_COMMAND, TO_CONFIRM, TO_TERMINATE, Ticket},
     precedence::{Dates, OVERTAKEN},
 };
 
@@ -34,6 +34,8 @@ pub struct Tickets<A> {
     /// In the order of their last changes.
     open: Vec<Open<A>>,
     confirmations: Awaited,
+    /// Those that await the RTU's confirmation, oldest first, and until when.
+    interrogations: Vec<(A, Asdu, Instant)>,
     /// The replies to send.
     pub answers: Vec<(A, Answer)>,
     /// The commands whose confirmation is no longer expected, to strike out of the notes.
@@ -44,8 +46,8 @@ pub struct Tickets<A> {
 
 impl<A> Tickets<A> {
     pub fn new(blind_until: Option<Instant>) -> Self {
-        let (open, confirmations, answers, closed) = Default::default();
-        Self { open, confirmations, answers, closed, blind_until }
+        let (open, confirmations, interrogations, answers, closed) = Default::default();
+        Self { open, confirmations, interrogations, answers, closed, blind_until }
     }
 
     /// Takes on a command that an earlier gateway gave, and that the RTU may answer `until` then.
@@ -58,7 +60,7 @@ impl<A> Tickets<A> {
     /// Holds a command.
     pub fn prepare(&mut self, asker: A, ticket: Ticket, command: Asdu, prepare: Dates) {
         if command.selects().is_none() {
-            return self.answers.push((asker, Answer::Refused("it is no command".into())));
+            return self.answers.push((asker, Answer::Refused(NO_COMMAND.into())));
         } else if self.open.len() >= MOST_OPEN {
             return self.answers.push((asker, Answer::Refused("too many commands are open".into())));
         }
@@ -66,6 +68,12 @@ impl<A> Tickets<A> {
         let until = prepare.arrived + prepare.valid_for + TO_CONFIRM;
         self.open.push(Open { ticket, command, prepare, state: State::Prepared, termination: None, until });
         self.answers.push((asker, Answer::Prepared(ticket)));
+    }
+
+    /// The RTU is being given an interrogation, whose answer is of use `until` then.
+    pub fn interrogate(&mut self, asker: A, interrogation: Asdu, until: Instant, now: Instant) {
+        self.interrogations.retain(|&(_, _, until)| now < until);
+        self.interrogations.push((asker, interrogation, until));
     }
 
     /// The command that an unspent ticket is for, and the times of its first batch.
@@ -117,7 +125,14 @@ impl<A> Tickets<A> {
 
     /// Takes what the RTU has sent, on the command's connection or a later one. Telemetry matches no command.
     pub fn hear(&mut self, asdu: Asdu, now: Instant) {
-        if asdu.is_confirmation() {
+        if asdu.is_interrogation() {
+            // Any answer shows that the station is on. It says nothing of how the RTU treats a command's originator.
+            let is_answered = |(_, asked, until): &mut (A, Asdu, Instant)| {
+                asdu.is_confirmation() && now < *until && asked.bytes()[4..] == asdu.bytes()[4..]
+            };
+            let answered = self.interrogations.extract_if(.., is_answered);
+            self.answers.extend(answered.map(|(asker, ..)| (asker, Answer::Rtu(asdu.clone()))));
+        } else if asdu.is_confirmation() {
             self.confirmations.hear(asdu).into_iter().for_each(|settled| self.confirm(settled, now));
         } else if asdu.cause() == cause::TERMINATION {
             self.terminate(asdu);
@@ -448,6 +463,34 @@ mod tests {
             }
             assert_eq!(bay.told(), [(1, told[0]), (2, told[1])]);
         }
+    }
+
+    /// A local panel's equal command at the former RTU gives the same inputs, as in the next test.
+    #[test]
+    #[should_panic(expected = "known bug: a new RTU's answer looks like a local panel's")]
+    fn the_first_command_is_confirmed_once_an_rtu_with_originators_is_replaced_by_one_without() {
+        let mut bay = Bay::new();
+        bay.0.hear(double(CLOSE, YES, 3), bay.1);
+        bay.0.disconnect(bay.1);
+        bay.give(1, double(OPEN, cause::ACTIVATION, 3));
+        bay.hear(OPEN, YES);
+        bay.wait(TO_CONFIRM);
+        assert_eq!(bay.told(), [(1, Some(YES))], "known bug: a new RTU's answer looks like a local panel's");
+    }
+
+    #[test]
+    fn an_interrogations_answer_is_its_own_stations_and_says_nothing_of_originators() {
+        let mut bay = Bay::new();
+        let of = |station, cause| Asdu::new(&[100, 1, cause, 3, station, 0, 0, 0, 0, 20]).unwrap();
+        for station in [17, 18] {
+            bay.0.interrogate(station, of(station, cause::ACTIVATION), bay.1 + TO_CONFIRM, bay.1);
+        }
+        for answer in [of(18, cause::TERMINATION), of(17, YES)] {
+            bay.0.hear(answer, bay.1);
+        }
+        bay.give(1, double(OPEN, cause::ACTIVATION, 3));
+        bay.hear(OPEN, YES);
+        assert_eq!(bay.told(), [(17, Some(YES)), (1, Some(YES))]);
     }
 
     #[test]

@@ -20,7 +20,7 @@ from pathlib import Path
 
 import c104
 import pytest
-from grid import LOG, RANKCAST, eventually, known_bug, sh
+from grid import LOG, RANKCAST, eventually, sh
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, TERMINATED, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
@@ -178,8 +178,7 @@ def test_a_stations_removal_costs_no_other_station_the_commands_of_that_moment(g
         causes.append(master.set(1))
         time.sleep(0.02)
     removing.join()
-    with known_bug("a batch for a deleted receiver ends the gateway's publisher"):
-        assert set(causes) == {CONFIRMED}
+    assert set(causes) == {CONFIRMED}
 
 
 def test_an_idle_gateways_next_command_passes_after_many_other_publishers_and_a_takeover(grid):
@@ -188,8 +187,7 @@ def test_an_idle_gateways_next_command_passes_after_many_other_publishers_and_a_
         list(pool.map(lambda _: grid.ok("publish", "source-1", given="x"), range(1100)))
     grid.ok("takeover", "standby-1")
     time.sleep(5)
-    with known_bug("it offers at the former writer, and the log has forgotten its id"):
-        assert master.set(1) == CONFIRMED
+    assert master.set(1) == CONFIRMED
 
 
 def test_another_consumers_replies_cost_no_command_its_answer(grid):
@@ -410,10 +408,51 @@ def test_a_stations_receiver_may_be_written_in_any_case(grid):
 
 def test_an_unlisted_stations_interrogation_is_refused(grid):
     _, master = working_plant(grid)
-    master.socket.sendall(
-        struct.pack("<BBHHBBHH3xB", 0x68, 14, master.sent, master.received, 100, 1, 6, 99, 20)
-    )
+    master.interrogate(99)
     assert master.answer() == 46 | NEGATIVE
+
+
+def test_an_interrogation_is_answered_by_each_station_and_confirmed_only_by_one_that_is_on(grid):
+    plant = Plant(grid)
+    # Station 18 has no gateway, and the RTU has no station 19.
+    grid.edit("18;", "19;receiver-1\n18;", "stations.csv")
+    plant.restart("master")
+    master = BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+
+    def answers(station, count):
+        master.interrogate(station)
+        return sorted(struct.unpack("<BxBBH3xB", master.take()) for _ in range(count))
+
+    def said(station, cause):
+        return 100, cause, 5, station, 20
+
+    on, off = [said(17, CONFIRMED), said(17, TERMINATED)], [said(17, CONFIRMED | NEGATIVE)]
+    assert answers(17, 2) == on
+    *known, unknown = sorted(answers(0xFFFF, 4), key=lambda it: it[3])
+    assert known == [*on, said(18, CONFIRMED | NEGATIVE)] and unknown[3] == 19 and unknown[1] & NEGATIVE
+    # This one is connected, and mute.
+    rtu = BareRtu(plant)
+    assert answers(17, 1) == off
+    rtu.socket.shutdown(socket.SHUT_RDWR)
+    assert answers(17, 1) == off
+    grid.kill("receiver-1")
+    assert answers(17, 1) == off
+
+
+def test_an_interrogation_of_many_stations_costs_no_command_its_place(grid):
+    plant, master = plant_on_a_slow_stream(grid)
+    grid.edit("18;", "".join(f"{it};receiver-2\n" for it in range(100, 400)) + "18;", "stations.csv")
+    plant.restart("master")
+    master, asking = BareMaster(), BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    asking.interrogate(0xFFFF)
+    with ThreadPoolExecutor() as pool:
+        answers = pool.submit(lambda: [asking.take() for _ in range(303)])
+        while not answers.done():
+            assert master.set(1) == CONFIRMED
+            time.sleep(0.5)
+    assert {struct.unpack_from("<H", it, 4)[0] for it in answers.result()} == {17, 18, *range(100, 400)}
 
 
 def test_a_gateway_that_runs_out_of_descriptors_goes_on(grid):
@@ -561,8 +600,7 @@ def test_a_crowded_stream_carries_commands_soon_after_a_burst(grid):
     for value in range(1, 185):
         master.send(value)
         time.sleep(1 / 12 if value > 40 else 0)
-    with known_bug("abandoned batches stay queued at the source"):
-        assert max(plant.operated) > 40
+    assert max(plant.operated) > 40
 
 
 def test_two_masters_commands_for_one_station_are_both_refused_after_a_pause(grid):

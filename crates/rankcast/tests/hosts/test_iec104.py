@@ -63,7 +63,9 @@ class Plant:
             self.gateways[side] = self.grid.process(command, stderr=log)
         eventually(side, lambda: "listening" in self.log(side) or "connected to" in self.log(side))
         if side == "rtu":
-            files = (Path(os.path.realpath(it)) for it in Path(f"/proc/{self.gateways[side].pid}/fd").iterdir())
+            files = (
+                Path(os.path.realpath(it)) for it in Path(f"/proc/{self.gateways[side].pid}/fd").iterdir()
+            )
             self.notes = next(it for it in files if it.name.startswith("rankcast-iec104"))
 
 
@@ -82,15 +84,25 @@ class BareMaster:
         )
         self.sent += 2
 
-    def answer(self):
-        """The cause of the next confirmation."""
+    def interrogate(self, station):
+        frame = struct.pack("<BBHHBBBBH3xB", 0x68, 14, self.sent, self.received, 100, 1, 6, 5, station, 20)
+        self.socket.sendall(frame)
+        self.sent += 2
+
+    def take(self):
+        """The next ASDU."""
         while len(head := self.input.read(2)) == 2:
             if asdu := self.input.read(head[1])[4:]:
                 self.received += 2
                 self.socket.sendall(struct.pack("<BBHH", 0x68, 4, 1, self.received))
-                if asdu[2] != TERMINATED:
-                    return asdu[2]
+                return asdu
         raise ConnectionResetError
+
+    def answer(self):
+        """The cause of the next confirmation."""
+        while (cause := self.take()[2]) == TERMINATED:
+            pass
+        return cause
 
     def set(self, value, station=17):
         self.send(value, station)
