@@ -10,8 +10,7 @@ It [could send what is no command](gateway-small-faults.md), which is mended. Wh
 
 **An RTU's answer that comes after 60 s** passes for an equal command's. Any finite time has that fault, and with none, one dropped answer would put every later equal command in doubt for good.
 
-**Leads that nobody has reproduced.** A restarted RTU's gateway has forgotten which master's command came later, which matters if two masters' gateways command one object within `--valid-for` across the restart.
-Commands for dead stations book two batches of a burst's room, and use one.
+**A lead that nobody has reproduced.** Commands for dead stations book two batches of a burst's room, and use one.
 
 ## Checked by a second reader (a model)
 

@@ -25,9 +25,11 @@ use crate::{
 const FOLDER: &str = "/dev/shm";
 /// The file is a head and then slots, each of this size. None crosses a page, so a kill leaves none half written.
 const SLOT_BYTES: usize = 64;
-/// The head holds these, in order: whether the notes are whole, the holder, the end of its blindness, and the clock's identity.
+/// The head holds these, in order: whether the notes are whole, the holder, the two times that it [`Inherited`], and the clock's
+/// identity. A slot holds the time until which its command may be answered, and then the command, unless that is struck out.
 const WHOLE: [u8; 8] = *b"iec104/1";
 const HOLDER_AT: u64 = 8;
+const LENGTH_AT: u64 = 8;
 
 /// What a gateway knows of those before it. Its times are on [`rankcast_client::clock::now`].
 #[derive(Debug, Default, PartialEq)]
@@ -36,6 +38,8 @@ pub struct Inherited {
     pub unanswered: Vec<(Ticket, Asdu, Duration)>,
     /// Until this time, any answer may be for a command that this gateway knows nothing of.
     pub blind_until: Option<Duration>,
+    /// They gave the RTU no command after this time.
+    pub last_given: Duration,
 }
 
 /// A gateway's own notes.
@@ -64,17 +68,24 @@ impl Notes {
         let found = seize(path);
         let is_first =
             last_holder.is_none() && found.as_ref().is_err_and(|why| why.kind() == io::ErrorKind::NotFound);
-        let blind_until = match found.as_deref().ok().and_then(read_head) {
-            Some((its, blind_until)) if last_holder.is_none_or(|last| last == its) => blind_until,
+        let (blind_until, last_given) = match found.as_deref().ok().and_then(read_head) {
+            Some((its, times)) if last_holder.is_none_or(|last| last == its) => times,
             // A boot ends all notes, and a receiver with no disk then knows of no holder. The clock counts from the boot.
-            _ if is_first => NEVER,
-            _ => now + NEVER,
+            _ if is_first => (NEVER, Duration::ZERO),
+            _ => (now + NEVER, now),
         };
-        let mut inherited =
-            Inherited { unanswered: Vec::new(), blind_until: Some(blind_until).filter(|&it| now < it) };
+        let mut inherited = Inherited {
+            unanswered: Vec::new(),
+            blind_until: Some(blind_until).filter(|&it| now < it),
+            last_given,
+        };
         let slots = found.as_deref().unwrap_or_default().chunks_exact(SLOT_BYTES).skip(1);
-        for (command, until) in slots.filter_map(read_slot).filter(|&(_, until)| now < until) {
-            inherited.unanswered.push((Ticket::draw()?, command, until.min(now + NEVER)));
+        for (until, command) in slots.filter_map(read_slot) {
+            let until = until.min(now + NEVER);
+            inherited.last_given = inherited.last_given.max(until.saturating_sub(NEVER));
+            if let Some(command) = command.filter(|_| now < until) {
+                inherited.unanswered.push((Ticket::draw()?, command, until));
+            }
         }
         inherited.unanswered.sort_by_key(|&(_, _, until)| until);
 
@@ -86,7 +97,14 @@ impl Notes {
         }
         notes.write(
             0,
-            &[&WHOLE[..], &holder.to_le_bytes(), &time_bytes(blind_until), &clock_identity()].concat(),
+            &[
+                &WHOLE[..],
+                &holder.to_le_bytes(),
+                &time_bytes(blind_until),
+                &time_bytes(inherited.last_given),
+                &clock_identity(),
+            ]
+            .concat(),
         )?;
         Ok((notes, inherited))
     }
@@ -110,7 +128,7 @@ impl Notes {
     pub fn strike(&mut self, ticket: Ticket) -> Result<()> {
         let Some(slot) = self.slots.remove(&ticket) else { return Ok(()) };
         self.free.push(slot);
-        self.write((slot * SLOT_BYTES) as u64, &[0; SLOT_BYTES])
+        self.write((slot * SLOT_BYTES) as u64 + LENGTH_AT, &[0])
     }
 
     fn fill_slot(&mut self, ticket: Ticket, command: &Asdu, until: Duration) -> Result<()> {
@@ -152,17 +170,22 @@ fn seize(path: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// The holder of whole notes from this boot, and the end of its blindness.
-fn read_head(bytes: &[u8]) -> Option<(u64, Duration)> {
+/// The holder of whole notes from this boot, and the two times that it inherited.
+fn read_head(bytes: &[u8]) -> Option<(u64, (Duration, Duration))> {
     let (holder, rest) = bytes.strip_prefix(&WHOLE)?.split_first_chunk()?;
     let (blind_until, rest) = rest.split_first_chunk()?;
-    rest.starts_with(&clock_identity()).then(|| (u64::from_le_bytes(*holder), read_time(*blind_until)))
+    let (last_given, rest) = rest.split_first_chunk()?;
+    let times = (read_time(*blind_until), read_time(*last_given));
+    rest.starts_with(&clock_identity()).then_some((u64::from_le_bytes(*holder), times))
 }
 
-fn read_slot(bytes: &[u8]) -> Option<(Asdu, Duration)> {
+fn read_slot(bytes: &[u8]) -> Option<(Duration, Option<Asdu>)> {
     let (until, rest) = bytes.split_first_chunk()?;
     let (&length, rest) = rest.split_first()?;
-    Some((Asdu::new(rest.get(..length.into())?).filter(|it| it.selects().is_some())?, read_time(*until)))
+    Some((
+        read_time(*until),
+        rest.get(..length.into()).and_then(Asdu::new).filter(|it| it.selects().is_some()),
+    ))
 }
 
 fn time_bytes(time: Duration) -> [u8; 8] {
@@ -213,8 +236,20 @@ mod tests {
     }
 
     #[test]
+    fn every_successor_knows_by_when_the_last_command_was_given() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("notes");
+        let (mut first, _) = Notes::take_over(&path, 1, None, NOW).unwrap();
+        first.note(Ticket([1; 16]), &command(1), NOW + NEVER).unwrap();
+        first.strike(Ticket([1; 16])).unwrap();
+        let last_given =
+            |holder, last| Notes::take_over(&path, holder, Some(last), 2 * NOW).unwrap().1.last_given;
+        assert_eq!([last_given(2, 1), last_given(3, 2), last_given(4, 9)], [NOW, NOW, 2 * NOW]);
+    }
+
+    #[test]
     fn a_gateway_without_the_last_ones_notes_is_blind_and_so_is_its_successor() {
-        let other_boot = |path: &Path| File::options().write(true).open(path)?.write_all_at(&[0; 8], 24);
+        let other_boot = |path: &Path| File::options().write(true).open(path)?.write_all_at(&[0; 8], 32);
         type Harm = fn(&Path) -> io::Result<()>;
         let harms: [(Harm, Option<u64>); 5] = [
             (|path| fs::remove_file(path), Some(1)),

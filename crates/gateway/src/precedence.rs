@@ -15,6 +15,8 @@ use crate::{asdu::Asdu, connection::LOOK_EVERY};
 const REMEMBERED: Duration = Duration::from_secs(60);
 /// Commands that come within this time of each other may go in either order. It covers a late look, and an age's excess.
 pub const TOGETHER: Duration = LOOK_EVERY.saturating_mul(3);
+pub const FORGOTTEN: &str =
+    "the RTU's gateway has restarted since it came, and a later command may have gone first";
 pub const OVERTAKEN: &str = "another master's command for its object went first, and may be the later";
 
 /// A batch's times at the RTU's gateway.
@@ -36,22 +38,34 @@ impl Dates {
     }
 }
 
-/// For each object, the sender of the last command that went on, and when that command was read.
-#[derive(Default)]
-pub struct Precedence<S>(HashMap<Vec<u8>, (S, Instant)>);
+pub struct Precedence<S> {
+    /// For each object, the sender of the last command that went on, and when that command was read.
+    last: HashMap<Vec<u8>, (S, Instant)>,
+    /// Until this time, earlier gateways gave the RTU commands, for any object and from any sender.
+    forgotten_until: Option<Instant>,
+}
 
 impl<S: PartialEq> Precedence<S> {
+    pub fn new(forgotten_until: Option<Instant>) -> Self {
+        Self { last: HashMap::new(), forgotten_until }
+    }
+
+    /// Whether a command that `came` no earlier than then may be older than one that an earlier gateway gave.
+    pub fn may_precede_forgotten(&self, came: Instant) -> bool {
+        self.forgotten_until.is_some_and(|until| came + TOGETHER < until)
+    }
+
     /// The other sender whose command has gone first and may be later than this, which `came` no earlier than then.
     pub fn overtaker(&self, command: &Asdu, sender: &S, came: Instant) -> Option<&S> {
-        let (other, read) = self.0.get(command.object())?;
+        let (other, read) = self.last.get(command.object())?;
         (other != sender && came + TOGETHER < *read).then_some(other)
     }
 
     /// The command goes on.
     pub fn note(&mut self, command: &Asdu, sender: S, read: Instant) {
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, (_, earlier)| read < *earlier + REMEMBERED);
+        if self.last.len() == self.last.capacity() {
+            self.last.retain(|_, (_, earlier)| read < *earlier + REMEMBERED);
         }
-        self.0.insert(command.object().into(), (sender, read));
+        self.last.insert(command.object().into(), (sender, read));
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     connection::Connection,
     message::{Answer, CONSUMER, NEVER, Request, TO_CONFIRM, Ticket},
     notes::{self, Inherited, Notes},
-    precedence::{Dates, OVERTAKEN, Precedence},
+    precedence::{Dates, FORGOTTEN, OVERTAKEN, Precedence},
     sender::gateway_of,
     session::Session,
     tickets::Tickets,
@@ -122,7 +122,7 @@ impl Gateway {
         // One that the receiver refuses must leave the notes to the gateway that runs. A first event is never a batch.
         subscriber.next().await?;
         let (path, then) = (notes::path(&node.deployment, &node.node), clock::now());
-        let (notes, Inherited { unanswered, blind_until }) =
+        let (notes, Inherited { unanswered, blind_until, last_given }) =
             Notes::take_over(&path, instance(&subscriber), last_holder, then)?;
         let instant = |time: Duration| Instant::now() + (time - then);
         if let Some(until) = blind_until {
@@ -140,7 +140,7 @@ impl Gateway {
             receiver,
             notes,
             streams,
-            precedence: Precedence::default(),
+            precedence: Precedence::new(Instant::now().checked_sub(clock::now().saturating_sub(last_given))),
             subscriber,
             subscribed,
             tickets,
@@ -228,14 +228,17 @@ impl Gateway {
             }
             (Request::Commit(ticket) | Request::CommitInLogOrder(ticket), _) => {
                 let sender = (asker.0.clone(), gateway_of(&batch.publisher).to_owned());
-                let (is_overtaken, read) =
-                    self.tickets.command(ticket).map_or((false, now), |(command, prepare)| {
+                let (disorder, read) =
+                    self.tickets.command(ticket).map_or((None, now), |(command, prepare)| {
                         let (came, read) = prepare.came_and_read(dates);
                         let other = self.precedence.overtaker(command, &sender, came);
                         // If the other's first batch is the later in the log, the tickets refuse this command.
-                        (other.is_some_and(|(stream, _)| !is_in_log_order || *stream != sender.0), read)
+                        let is_overtaken =
+                            other.is_some_and(|(stream, _)| !is_in_log_order || *stream != sender.0);
+                        let forgotten = self.precedence.may_precede_forgotten(came).then_some(FORGOTTEN);
+                        (forgotten.or(is_overtaken.then_some(OVERTAKEN)), read)
                     });
-                let obstacle = obstacle.or(is_overtaken.then_some(OVERTAKEN));
+                let obstacle = obstacle.or(disorder);
                 if let Some((command, rtu)) = self.tickets.commit(asker, ticket, obstacle, now).zip(rtu) {
                     self.precedence.note(&command, sender, read);
                     // A selection's answer that is taken amiss moves nothing.

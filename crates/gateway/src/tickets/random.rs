@@ -20,7 +20,7 @@ struct Gateway {
 impl Gateway {
     fn succeed(path: &Path, last_holder: Option<u64>, boot: Instant, now: Duration) -> Self {
         let holder = last_holder.unwrap_or(0) + 1;
-        let (notes, Inherited { unanswered, blind_until }) =
+        let (notes, Inherited { unanswered, blind_until, .. }) =
             Notes::take_over(path, holder, last_holder, now).unwrap();
         let mut tickets = Tickets::new(blind_until.map(|until| boot + until));
         unanswered

@@ -328,6 +328,19 @@ def test_an_earlier_command_does_not_follow_a_far_gateways_later_one(grid):
         assert (near.answer(), plant.operated[-1]) == (CONFIRMED | NEGATIVE, value + 1)
 
 
+def test_an_earlier_command_does_not_follow_a_later_one_across_a_restart_of_the_rtus_gateway(grid):
+    plant = Plant(grid)
+    (gateway, first), (_, second) = patient_gateway(grid, 2406), patient_gateway(grid, 2407)
+    gateway.send_signal(signal.SIGSTOP)
+    first.send(1)
+    time.sleep(0.5)
+    assert second.set(2) == CONFIRMED
+    plant.restart("rtu")
+    gateway.send_signal(signal.SIGCONT)
+    assert (first.answer(), plant.operated[-1]) == (CONFIRMED | NEGATIVE, 2)
+    eventually("a confirmation", lambda: first.set(3) == CONFIRMED)
+
+
 def test_a_later_command_follows_another_gateways_over_a_slow_way_to_the_rtu(grid):
     plant = Plant(grid)
     plant.gateways.pop("rtu").kill()
