@@ -9,15 +9,18 @@ const STEP: Duration = Duration::from_millis(10);
 const VALID_FOR: Duration = Duration::from_secs(3);
 const RATE: u32 = 100;
 
+/// Its kind, and its command's number.
+type Request = (Kind, usize);
+
 /// A gateway and its source. A command is known by its number, and gets its ticket as soon as its prepare is in the log.
 struct Rig {
     random: ChaCha8Rng,
     now: Duration,
-    outbox: Outbox<(Kind, usize)>,
+    outbox: Outbox<Request>,
     /// When each command turns stale.
     commands: Vec<Duration>,
     /// Each publisher's queue at the source, and the batches that it may yet have numbered.
-    queues: BTreeMap<u64, (VecDeque<(Offer, (Kind, usize))>, f64)>,
+    queues: BTreeMap<u64, (VecDeque<(Offer, Request)>, f64)>,
     /// The commits, as they were pushed and as they were logged.
     committed: Vec<usize>,
     logged: Vec<(usize, Duration)>,
