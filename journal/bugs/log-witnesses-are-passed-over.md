@@ -6,7 +6,7 @@
 
 **Cause.** Nodes dropped a saved heartbeat under a revoked key. A source took empty keepers for a new deployment, and waited for no relay.
 
-**Fix.** Such a heartbeat is kept apart and passed on, as one in memory is, until a writer is heard. Empty keepers wait for a relay too, unless an order names their runs or the deployment is new. It is new if the source's folder has no event log yet, and no source was ever replaced.
+**Fix.** Such a heartbeat is kept apart and passed on, as one in memory is, until a writer is heard. Empty keepers wait for a relay too, unless an order names their runs or the deployment is new. It was new if the source's folder had no event log yet, and no source had been replaced.
 
 **Tests.** `after_a_blackout_the_witnesses_disks_show_what_a_revoked_key_committed` and `keepers_whose_disks_are_all_empty_wait_for_a_relay_too`.
 
@@ -18,4 +18,10 @@
 
 Folders that are installed again hold the same bytes as new ones, and a site without relays gets the same messages in both cases. So both begin at number 1, or both wait. The same holds after one restart of the source, where both now wait.
 
-Having every empty log wait is the only rule that closes it. But 0.5.0's manual says that a new deployment starts once every keeper has been up, and scripts publish to one with no relay running. The topology's age would only move the line, by a wall clock. We built neither. Beginning an unwitnessed log at a random number is untried, and would break those scripts' numbers. `a_site_that_is_installed_again_…` in `hosts/test_keeping.py` is the expected failure.
+Having every empty log wait is the only rule that closes it. Release 0.6.0 did without it, because scripts of 0.5.0 published to a new deployment with no relay running. The topology's age would only move the line, by a wall clock.
+
+## The rule
+
+Every empty log now waits for a relay, in a new deployment too, and where the stream has only one. No batch can reach anybody without a relay, so the wait costs no delivery. That deleted both exceptions, and the node's word to its lanes that it runs for the first time.
+
+`a_site_that_is_installed_again_…` in `hosts/test_keeping.py` was the expected failure. If the relays in reach remember nothing, as when they die within 5 s of the first batch, the number is still used again: see [restored disks](../restored-disks-and-memory.md).

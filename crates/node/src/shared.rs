@@ -59,8 +59,6 @@ impl LaneTotals {
 pub(crate) struct Shared {
     pub(crate) node: NodeId,
     pub(crate) folder: PathBuf,
-    /// No node has run in that folder before.
-    pub(crate) is_first_run: bool,
     pub(crate) placement: Arc<Placement>,
     pub(crate) sockets: Sockets,
     pub(crate) nat: BTreeMap<SocketAddr, SocketAddr>,

@@ -1,9 +1,6 @@
 //! The wait for witnesses on keepers that have all just started, and whose disks may have been put back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Outbox, Time};
@@ -30,7 +27,6 @@ pub struct ColdStart {
     /// Whether it waits until it or a keeper has a link to a relay, and when one first had.
     needs_relay: bool,
     linked: Option<Time>,
-    is_first_run: bool,
 }
 
 impl ColdStart {
@@ -45,18 +41,11 @@ impl Writer {
     pub fn with_far_witnesses(mut self) -> Self {
         let further = CROSSINGS * depth(&self.group.mesh, self.group.me, self.group.id);
         let nodes = self.group.members.iter().chain([&self.group.me]);
-        let relays =
-            nodes.flat_map(|&node| self.group.mesh.neighbours(node)).filter(|far| far.role == Role::Relay);
-        // No one dead node may halt a stream.
-        let needs_relay = BTreeSet::from_iter(relays.map(|far| far.node)).len() > 1;
+        let needs_relay =
+            nodes.flat_map(|&node| self.group.mesh.neighbours(node)).any(|far| far.role == Role::Relay);
         self.candidacy.cold_start =
             ColdStart { further, mesh_is_silent: true, needs_relay, ..ColdStart::default() };
         self
-    }
-
-    /// Says that this source has never run before.
-    pub fn note_first_run(&mut self) {
-        self.candidacy.cold_start.is_first_run = true;
     }
 
     /// A heartbeat has come, so part of the mesh remembers an earlier writer.
@@ -87,16 +76,15 @@ impl Writer {
     }
 
     /// Whether it would go on with a log that only the mesh can vouch for. An order begins new numbers. Keepers with no
-    /// log may have lost it, unless an order names their runs, or the deployment's own first source runs for the first time.
+    /// log may have lost it, unless an order names their runs: a site that is installed again looks like a new deployment.
     fn needs_witness(&self, now: Time) -> bool {
         let is_ordered =
             self.group.mesh.order(self.group.id).is_some_and(|it| it.seats.values().any(Option::is_some));
-        let is_new =
-            self.candidacy.cold_start.is_first_run && self.group.mesh.extensions.dismissed.is_empty();
         self.candidacy.cold_start.needs_relay
-            && self.reports.opening.is_some_and(|epoch| {
-                epoch > era_floor(self.group.stream.era) || (epoch == 0 && !is_ordered && !is_new)
-            })
+            && self
+                .reports
+                .opening
+                .is_some_and(|epoch| epoch > era_floor(self.group.stream.era) || (epoch == 0 && !is_ordered))
             && self.is_cold(now)
     }
 

@@ -127,9 +127,7 @@ impl Host<Arc<Outlet>> for Thread {
         self.callers.entry(lane).or_default();
         let memo = if let Lane::Stream(stream) = lane { self.shared.memos.get(stream) } else { None };
         let briefing = consumers::briefing(&self.shared, &identity.mesh, lane);
-        let first_run = self.shared.is_first_run.then_some(Input::FirstRun);
-        let inputs =
-            first_run.into_iter().chain(memo.map(Input::Memo)).chain([Input::Tick]).chain(briefing).collect();
+        let inputs = memo.map(Input::Memo).into_iter().chain([Input::Tick]).chain(briefing).collect();
         Started { machine, start: self.shared.ticket(), entropy: Entropy::new(system_entropy), inputs }
     }
 

@@ -178,7 +178,6 @@ impl Machine for Source {
                 self.order.set_mesh(mesh, io);
             }
             Input::Note(Note::Plan(plans)) => self.draft = Some((plans, None)),
-            Input::FirstRun => self.writer.note_first_run(),
             Input::Memo(memo) => self.order.recall(&memo, io.now),
             Input::Note(Note::Dismissed(version)) => self.writer.dismiss(version, io),
             Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),

@@ -71,7 +71,7 @@ async fn clients_that_stall_or_send_garbage_hold_up_nobody_and_leave_nothing_beh
 async fn a_publishers_window_follows_the_declared_rate() {
     for (rate, size, window) in [(2000, 100, 256), (100_000, 100, 4096), (100_000, 49_152, 512)] {
         let mut grid = Grid::with_rate(rate);
-        grid.start("keeper-1 keeper-2 keeper-3 source-1");
+        grid.start("keeper-1 keeper-2 keeper-3 source-1 relay-1");
         let mut publisher = Publisher::builder("p", grid.endpoints(["source-1"])).open().await.unwrap();
         // Its task shares this thread, so nothing is settled meanwhile.
         let send = || unconstrained(publisher.send(vec![7; size].into(), None)).now_or_never();

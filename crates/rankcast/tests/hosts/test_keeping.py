@@ -5,7 +5,7 @@ import shutil
 import time
 import tomllib
 
-from grid import LOG, Grid, eventually, known_bug, sh
+from grid import LOG, Grid, eventually, sh
 
 
 def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
@@ -115,18 +115,16 @@ def test_a_site_that_is_installed_again_out_of_the_relays_reach_uses_no_number_t
     grid.start(*site)
     (grid / "batch").write_text("second")
     sent = grid.run("publish", "source-1", "--timeout", "10s", str(grid / "batch"))
-    with known_bug("a site that is installed again passes for a new deployment"):
-        assert sent.returncode, f"it acknowledged number {sent.stdout}"
+    assert sent.returncode, f"it acknowledged number {sent.stdout}"
     assert "relay" in sent.stderr, sent.stderr
 
 
-def test_a_new_deployment_needs_no_relay_though_its_source_has_restarted(grid: Grid) -> None:
+def test_a_new_deployment_waits_for_a_relay_and_then_begins_at_the_first_number(grid: Grid) -> None:
     grid.init()
-    grid.start("source-1")
-    grid.kill("source-1")
     grid.start(*LOG)
     (grid / "batch").write_text("first")
     sent = grid.run("publish", "source-1", "--timeout", "8s", str(grid / "batch"))
-    assert not sent.returncode or "relay" in sent.stderr, sent.stderr
-    with known_bug("a new deployment passes for one whose keepers have lost their disks"):
-        assert not sent.returncode
+    assert sent.returncode and "relay" in sent.stderr, sent.stdout + sent.stderr
+    grid.start("relay-1")
+    sent = grid.run("publish", "source-1", "--timeout", "20s", str(grid / "batch"))
+    assert not sent.returncode and sent.stdout.split() == ["1"], sent.stdout + sent.stderr

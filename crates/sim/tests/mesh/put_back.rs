@@ -127,6 +127,10 @@ impl Grid {
         self.behind_us.store(3_600_000_000, Relaxed);
     }
 
+    fn take_over(&mut self) {
+        self.world.request(self.id("s"), STREAM, Request::Takeover { ticket: 3 });
+    }
+
     fn restart_log(&mut self) {
         self.restart_log_at("r");
     }
@@ -372,11 +376,12 @@ fn a_power_cut_costs_no_long_wait_if_a_witness_is_heard() {
 }
 
 #[test]
-fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
+fn a_takeover_does_without_a_dead_relay_and_a_subscriber_is_told_when_that_is_back() {
     for later in [&[][..], &["newer"], &["newer", "newest"]] {
         let mut grid = Grid::put_back();
         grid.world.kill(grid.id("r"));
         grid.restart(&LOG);
+        grid.take_over();
         grid.wait(2000);
         grid.publish("new");
         later.iter().for_each(|text| grid.publish(text));
@@ -518,6 +523,7 @@ fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
         }
         grid.world.pause(grid.id("r"));
         grid.restart(&LOG);
+        grid.take_over();
         grid.wait(4000);
         grid.publish("new");
         assert_eq!(grid.committed, [1, 2, 3, 2]);
@@ -850,7 +856,7 @@ fn keepers_whose_disks_are_all_empty_wait_for_a_relay_too() {
 #[test]
 fn an_operators_takeover_ends_the_wait_for_a_relay() {
     let mut grid = without_relays(false);
-    grid.world.request(grid.id("s"), STREAM, Request::Takeover { ticket: 3 });
+    grid.take_over();
     grid.wait(1000);
     grid.publish("later");
     assert!(grid.committed.len() > 2);
