@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::NodeId;
-use rankcast_wire::charter::{Seats, Vote};
+use rankcast_wire::charter::{Run, Seats, Vote};
 
 use crate::{epoch::era, group::Group};
 
 const ABSENT: &str = "is not answering, or cannot write";
 
 impl Group {
+    /// Whether so many seats have new disks that they could have committed by themselves. Only an order ends that (rule 4).
+    pub fn has_lost_disks(&self, heard: &BTreeMap<NodeId, Vote>) -> bool {
+        let is_lost = |(keeper, seat): &(&NodeId, &Run)| {
+            heard.get(keeper).is_some_and(|vote| vote.run.disk != seat.disk)
+        };
+        let mut lists = self.majority(heard.values()).charter.into_iter().flat_map(|charter| charter.lists());
+        lists.any(|seats| seats.runs.iter().filter(is_lost).count() >= seats.need)
+    }
+
     /// What stands in the way, if the keepers that are `heard` are no quorum.
     pub fn obstacle(&self, heard: &BTreeMap<NodeId, Vote>) -> Option<String> {
         let roll = self.roll(heard);
@@ -47,11 +56,11 @@ impl Group {
             seated.count() < seats.need
         };
         let seats = charter.lists().find(is_short).unwrap_or(&charter.seats);
-        let trouble = |(&keeper, seat): (&NodeId, &rankcast_wire::charter::Run)| match heard.get(&keeper) {
+        let trouble = |(&keeper, seat): (&NodeId, &Run)| match heard.get(&keeper) {
             None if !self.members.contains(&keeper) => Some((keeper, "has been taken out of the topology")),
             None => Some((keeper, ABSENT)),
             Some(vote) if vote.run.disk != seat.disk => {
-                Some((keeper, "has a disk that is empty, damaged or from another key or address"))
+                Some((keeper, "has a disk that is empty, damaged, copied or from another key or address"))
             }
             Some(vote) if vote.run != *seat => {
                 Some((keeper, "has restarted or stood still, and may have forgotten something"))

@@ -72,6 +72,9 @@ pub enum Outcome {
     Read(Bytes),
     /// The free bytes.
     Room(u64),
+    /// The file is durable. With it comes its *birth*: a number that no crash changes, and that a copy of the file does
+    /// not share. It is 0 where the file system keeps none.
+    Synced(u64),
     /// Any other operation succeeded.
     Changed,
 }

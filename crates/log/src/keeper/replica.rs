@@ -393,7 +393,7 @@ impl Replica {
             return None;
         }
         let before = self.standing();
-        match self.store.written(done.token, done.result.err(), out)? {
+        match self.store.written(done.token, done.result, out)? {
             Ok(()) if before != self.standing() => {
                 self.review(group, out);
                 self.announce(group, out);

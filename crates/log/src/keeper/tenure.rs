@@ -238,7 +238,7 @@ impl Replica {
         if self.tenure.is_refill_untold && self.copying(group, out.now).is_none() {
             self.tenure.is_refill_untold = false;
             self.store.note_refill(false, out);
-            let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
+            let detail = "this keeper's disk was empty, damaged, copied or from another key or address. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);
         }
     }

@@ -32,7 +32,7 @@ use patches::Patches;
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     charter::Charter,
-    disk::{BLOCK_BYTES, Op, is_full},
+    disk::{BLOCK_BYTES, Op, Outcome, is_full},
     encode,
 };
 use reindex::Reindex;
@@ -95,6 +95,17 @@ pub struct Sizing {
     pub whole_blocks: bool,
 }
 
+/// Whether a segment says which file it was written to. See [`Seal::birth`].
+#[derive(Clone, Copy, PartialEq)]
+enum Birth {
+    /// Its first sync will tell.
+    Unknown,
+    /// The next group says so, and goes out even if nothing else is new.
+    Due(u64),
+    /// A group has said so, or the file system keeps no births.
+    Settled,
+}
+
 /// The segment that records are added to.
 struct Active {
     number: u64,
@@ -106,6 +117,7 @@ struct Active {
     /// Where the last group that held a bequest ended, and that bequest's rank.
     bequeathed: Option<(u64, (Epoch, Time))>,
     began: Time,
+    birth: Birth,
     /// Once its checkpoint is synced, segments below this one are not needed.
     needs: u64,
 }
@@ -437,7 +449,11 @@ impl Store {
         }
         self.review_salvage(self.synced.unwrap_or(self.loaded).commit, state.oldest, out);
         let begin = self.active.as_ref().is_none_or(|active| self.is_spent(active, out.now));
-        if !self.waiting.is_empty() || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged())) {
+        let owes_birth = self.active.as_ref().is_some_and(|active| matches!(active.birth, Birth::Due(_)));
+        if !self.waiting.is_empty()
+            || owes_birth
+            || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged()))
+        {
             self.write(state, out);
             if begin {
                 self.begin_segment(sizing, out);
@@ -485,6 +501,7 @@ impl Store {
             sealer: Sealer::new(number),
             bequeathed: None,
             began: out.now,
+            birth: Birth::Unknown,
             needs,
         });
         self.push(frame);
@@ -521,7 +538,11 @@ impl Store {
         let start = active.len - self.waiting_bytes;
         let earlier_ends = self.index.ends(state.commit.index).skip(1).filter(|end| end.index > 0);
         let earlier_ends = earlier_ends.take(MAX_EARLIER_ENDS).collect();
-        let seal = Seal { bequest, start, earlier_ends, ..active.sealer.seal(active.len) };
+        let mut birth = 0;
+        if let Birth::Due(due) = active.birth {
+            (birth, active.birth) = (due, Birth::Settled);
+        }
+        let seal = Seal { bequest, start, earlier_ends, birth, ..active.sealer.seal(active.len) };
         let record = (Record::State(state), Some(seal));
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
@@ -534,11 +555,12 @@ impl Store {
     pub fn written(
         &mut self,
         token: u64,
-        error: Option<String>,
+        result: Result<Outcome, String>,
         out: &mut Outbox,
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
-        writing.error = writing.error.take().or(error);
+        let birth = if let Ok(Outcome::Synced(birth)) = result { birth } else { 0 };
+        writing.error = writing.error.take().or(result.err());
         let Writing { state, end, sealed_at, entries, needs, bequeathed, error, began, beats } =
             self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
@@ -566,8 +588,11 @@ impl Store {
         self.sync_time = (3 * self.sync_time + out.now.since(began).min(SLOWEST_SYNC)) / 4;
         self.synced_beats = beats;
         self.tally.restart(bequeathed, out);
-        if self.active.as_ref().is_some_and(|active| active.number == end.0) {
+        if let Some(active) = self.active.as_mut().filter(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;
+            if active.birth == Birth::Unknown {
+                active.birth = if birth == 0 { Birth::Settled } else { Birth::Due(birth) };
+            }
         }
         self.needs = needs;
         self.remove_unneeded(0, out);

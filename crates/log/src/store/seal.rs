@@ -24,6 +24,10 @@ pub struct Seal {
     /// seal and one opening would hide that a whole group of an earlier epoch is committed. Releases before 0.7.0 stored none.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub earlier_ends: Vec<Position>,
+    /// The [birth](rankcast_wire::disk::Outcome::Synced) of the file that it was written to. A segment's second seal has
+    /// it, and the others have 0.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    pub birth: u64,
 }
 
 /// Follows a segment's frames, as they are written or read.

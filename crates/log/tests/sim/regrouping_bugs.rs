@@ -3,7 +3,7 @@
 
 use rankcast_wire::{
     Seq,
-    disk::{Op, Outcome, Request},
+    disk::{MemoryDisk, Op, Outcome, Request},
     era_start,
 };
 
@@ -24,11 +24,11 @@ fn next_number(world: &mut World, source: usize) -> Option<Seq> {
 }
 
 /// The source and two keepers commit a batch beyond a split. On this side those two are restored from earlier backups.
-fn reuses_a_number_on_restored_keepers(new_keys: bool) -> bool {
+fn reuses_a_number_on_restored_keepers(new_keys: bool, back_up: fn(&MemoryDisk) -> MemoryDisk) -> bool {
     let [a, b] = keepers();
     let (world, load) = &mut busy(3);
     load.finish(world);
-    let backups = [a, b].map(|host| (host, world.hosts[host].disk.clone()));
+    let backups = [a, b].map(|host| (host, back_up(&world.hosts[host].disk)));
     split(world, &[SOURCE, a, b]);
     let seq = offer(world, SOURCE, "p", 1).unwrap();
     world.kill(SOURCE);
@@ -47,10 +47,57 @@ fn reuses_a_number_on_restored_keepers(new_keys: bool) -> bool {
 }
 
 #[test]
+fn keepers_that_are_restored_across_a_split_from_copies_of_their_files_use_no_number_twice() {
+    assert!(!reuses_a_number_on_restored_keepers(false, MemoryDisk::copy_files));
+}
+
+/// A stream that has long been idle has begun a segment, and has nothing more to write to it.
+#[test]
+fn a_site_that_is_restored_from_copies_of_its_files_halts_until_an_order_however_long_it_was_idle() {
+    for idle in [0, 1000, 20_000] {
+        let (world, load) = &mut busy(3);
+        load.finish(world);
+        world.run(ms(idle));
+        let backups = ALL.map(|host| world.hosts[host].disk.copy_files());
+        offer(world, SOURCE, "p", 1).unwrap();
+        for (host, backup) in ALL.into_iter().zip(backups) {
+            world.kill(host);
+            world.hosts[host].disk = backup;
+        }
+        world.run(ms(10));
+        ALL.into_iter().for_each(|host| world.start(host));
+        world.run(ms(8000));
+        assert!(
+            next_number(world, SOURCE).is_none() && world.alarmed(SOURCE, "log_diverged"),
+            "idle for {idle} ms"
+        );
+        order_on(world, &ALL, |stream| stream.era += 1);
+        world.run(ms(2000));
+        assert_eq!(offer(world, SOURCE, "r", 1), Some(era_start(1)));
+    }
+}
+
+#[test]
+fn keepers_may_be_moved_to_other_disks_one_at_a_time() {
+    let (world, load) = &mut busy(3);
+    for host in keepers::<3>() {
+        world.kill(host);
+        world.hosts[host].disk = world.hosts[host].disk.copy_files();
+        world.start(host);
+        load.run(2000, world);
+        assert!(flows(world, load) && world.alarmed(host, "disk_refilled"));
+    }
+}
+
+/// Here the backups are snapshots of whole disks.
+#[test]
 #[should_panic(expected = "known bug: a number is used twice")]
 fn keepers_that_are_restored_across_a_split_under_their_old_keys_and_addresses_use_no_number_twice() {
-    assert!(!reuses_a_number_on_restored_keepers(true));
-    assert!(!reuses_a_number_on_restored_keepers(false), "known bug: a number is used twice");
+    assert!(!reuses_a_number_on_restored_keepers(true, MemoryDisk::clone));
+    assert!(
+        !reuses_a_number_on_restored_keepers(false, MemoryDisk::clone),
+        "known bug: a number is used twice"
+    );
 }
 
 /// Two keepers carry an order out beyond a split, and then lose their disks. The third saw the order come.

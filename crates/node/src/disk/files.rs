@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ struct Open {
     file: Arc<File>,
     /// Whether this process has seen to it that the file's name is durable.
     named: bool,
+    /// See [`Outcome::Synced`]. It is known once the file is named.
+    birth: u64,
     /// Linux makes a file system read-only after errors. What it holds can still be served.
     writable: bool,
 }
@@ -73,8 +76,9 @@ impl Files {
                 sync(&open.file)?;
                 if !open.named {
                     folder::sync_parent(&path)?;
-                    open.named = true;
+                    (open.named, open.birth) = (true, birth(&open.file));
                 }
+                return Ok(Outcome::Synced(open.birth));
             }
             Op::Replace { file, bytes } => {
                 self.close(&file)?;
@@ -215,7 +219,7 @@ impl Files {
                 };
                 // Readers ask for much at a time, and pace themselves. Reading megabytes further would hold up syncs.
                 _ = fadvise(&file, 0, None, Advice::Random);
-                entry.insert(Open { file: file.into(), named: false, writable })
+                entry.insert(Open { file: file.into(), named: false, birth: 0, writable })
             }
         })
     }
@@ -278,6 +282,15 @@ fn is_plain(name: &str) -> bool {
 /// with success, and count on bytes that the disk never took. So they are dropped from the cache.
 fn sync(file: &File) -> io::Result<()> {
     file.sync_data().inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
+}
+
+/// When a file was made, which no program can set. Only ext4, XFS and tmpfs are trusted to give the same time after any
+/// crash: another would halt a log for nothing.
+fn birth(file: &File) -> u64 {
+    const TRUSTED: [u32; 3] = [0xEF53, 0x5846_5342, 0x0102_1994];
+    let is_trusted = rustix::fs::fstatfs(file).is_ok_and(|system| TRUSTED.contains(&(system.f_type as u32)));
+    let made = file.metadata().and_then(|it| it.created()).ok().filter(|_| is_trusted);
+    made.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).map_or(0, |since| since.as_nanos() as u64)
 }
 
 pub(super) fn write_all(

@@ -96,7 +96,7 @@ impl Loader {
                 }
             }
             Ok(Outcome::Read(bytes)) => return Some((file?, bytes)),
-            Ok(Outcome::Changed | Outcome::Room(_)) => {}
+            Ok(Outcome::Changed | Outcome::Synced(_) | Outcome::Room(_)) => {}
             Err(_) if done.token == TRIED => {}
             Err(cause) => {
                 self.has_failed = true;

@@ -1,6 +1,6 @@
 //! One position never has two contents, whatever becomes of a stream's name, its history or its disks.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use rankcast_client::{
     Position, Start,
@@ -108,8 +108,23 @@ fn await_notes(grid: &Grid, next: u8) {
     }
 }
 
+/// Restores a folder as a backup program does, which makes new files.
+fn restore_files(backup: &Path, data: &Path) {
+    fs::remove_dir_all(data).and_then(|()| fs::rename(backup, data)).unwrap();
+}
+
+/// Restores it as a snapshot of the disk does, which leaves each file the one that it was.
+fn restore_blocks(backup: &Path, data: &Path) {
+    for file in
+        fs::read_dir(data).unwrap().map(Result::unwrap).filter(|it| !backup.join(it.file_name()).exists())
+    {
+        fs::remove_file(file.path()).unwrap();
+    }
+    copy(backup, data);
+}
+
 /// Puts back these nodes' disks to before `c`, which the subscriber has read. They and the standby are then down.
-fn put_back(nodes: &str) -> Grid {
+fn put_back(nodes: &str, restore: fn(&Path, &Path)) -> Grid {
     let mut grid = read_twice();
     await_notes(&grid, 3);
     let folders = |grid: &Grid, node| (grid.path(node).join("data"), grid.path(node).join("backup"));
@@ -124,15 +139,27 @@ fn put_back(nodes: &str) -> Grid {
     await_notes(&grid, 4);
     grid.kill(&format!("{nodes} standby-1"));
     for (data, backup) in nodes.split(' ').map(|node| folders(&grid, node)) {
-        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+        restore(&backup, &data);
     }
     grid
 }
 
 #[test]
 fn keepers_disks_that_are_put_back_while_the_mesh_is_down_use_no_number_twice() {
-    let mut grid = put_back(KEEPERS);
+    let mut grid = put_back(KEEPERS, restore_blocks);
     grid.kill(NODES);
+    grid.start_all();
+    assert_halts_until_ordered(&grid);
+    assert_told_and_nothing_skipped(&grid, "gap from 4");
+}
+
+#[test]
+fn nor_does_a_whole_site_that_is_restored_from_copies_of_its_files_though_no_witness_is_left() {
+    let mut grid = put_back(&format!("{KEEPERS} source-1"), restore_files);
+    grid.kill(NODES);
+    for witness in ["standby-1", "relay-1", "relay-2", "receiver-1", "receiver-2"] {
+        fs::remove_dir_all(grid.path(witness).join("data")).unwrap();
+    }
     grid.start_all();
     assert_halts_until_ordered(&grid);
     assert_told_and_nothing_skipped(&grid, "gap from 4");
@@ -141,7 +168,7 @@ fn keepers_disks_that_are_put_back_while_the_mesh_is_down_use_no_number_twice() 
 #[test]
 fn nor_does_a_whole_site_that_is_put_back_and_hears_from_its_relays_late() {
     let site = format!("{KEEPERS} source-1");
-    let mut grid = put_back(&site);
+    let mut grid = put_back(&site, restore_blocks);
     let signal_relays =
         |grid: &Grid, signal| ["relay-1", "relay-2"].iter().for_each(|relay| grid.node(relay).signal(signal));
     signal_relays(&grid, Signal::STOP);

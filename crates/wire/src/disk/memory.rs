@@ -9,7 +9,7 @@ use super::{
     tear::{draws, tear},
 };
 
-/// A simulated folder. A clone is a cheap snapshot, and `default()` is an empty disk.
+/// A simulated folder. A clone is a cheap snapshot of its blocks, and `default()` is an empty disk.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     files: BTreeMap<String, File>,
@@ -19,6 +19,8 @@ pub struct MemoryDisk {
     pub failing_syncs: Option<u64>,
     /// The file that was removed last. Its blocks are used again.
     removed: File,
+    /// How often all its files have been copied, which gives them another birth.
+    copies: u64,
 }
 
 /// Parts are shared with whoever wrote them, so that three keepers' copies cost the memory of one.
@@ -106,6 +108,11 @@ impl MemoryDisk {
         });
     }
 
+    /// What a backup of its files gives, when it is restored.
+    pub fn copy_files(&self) -> Self {
+        Self { copies: self.copies + 1, ..self.clone() }
+    }
+
     /// Flips one bit of what is stored, picked with `random`.
     pub fn damage(&mut self, random: u64) {
         let Some(mut at) = (random / 8).checked_rem(self.used()) else { return };
@@ -160,6 +167,7 @@ impl MemoryDisk {
                 }
                 let file = self.file(&file)?;
                 file.synced = Some(file.len());
+                return Ok(Outcome::Synced(1 + self.copies));
             }
             Op::Replace { file, bytes } => {
                 let len = bytes.len() as u64;
