@@ -32,6 +32,8 @@ The prototype's three seeds had two causes.
 
 We rejected a simpler rule for the first cause: believe any sound entry that no sound frame contradicts. If the entry that replaced it is the damaged one, that gives a number a second content.
 
+The ends were at first a field of the seal itself. In a segment of release 0.4.0 other data follows the seal, so its keepers' disks passed for lost. The tests of stored folders showed that.
+
 ## A harsher test
 
 A second test makes up to twelve hits, also on copies and lists, and removes files or cuts them short. Its first run failed 6 of 240 seeds. Three were bugs in the new walk, all about a segment in whose middle the log had started afresh. In the other three the keeper had a damaged copy, and an older frame of the same flight that it had written off as uncommitted. That test now owes a flight only if none of its frames was hit. HARSH

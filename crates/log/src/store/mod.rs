@@ -37,7 +37,7 @@ use rankcast_wire::{
 };
 use reindex::Reindex;
 use salvage::Salvage;
-use seal::{MAX_EARLIER_ENDS, Seal, Sealer};
+use seal::{Addendum, MAX_EARLIER_ENDS, Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
 pub use tally::Tally;
@@ -95,7 +95,7 @@ pub struct Sizing {
     pub whole_blocks: bool,
 }
 
-/// Whether a segment says which file it was written to. See [`Seal::birth`].
+/// Whether a segment says which file it was written to. See [`Addendum::birth`].
 #[derive(Clone, Copy, PartialEq)]
 enum Birth {
     /// Its first sync will tell.
@@ -542,8 +542,8 @@ impl Store {
         if let Birth::Due(due) = active.birth {
             (birth, active.birth) = (due, Birth::Settled);
         }
-        let seal = Seal { bequest, start, earlier_ends, birth, ..active.sealer.seal(active.len) };
-        let record = (Record::State(state), Some(seal));
+        let seal = Seal { bequest, start, ..active.sealer.seal(active.len) };
+        let record = (Record::State(state), Some(seal), Addendum { earlier_ends, birth });
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

@@ -96,11 +96,10 @@ impl Scan {
 
     /// The sound, committed entries in the bytes of a segment, newest first. One that has been mended comes twice.
     pub fn segment(&mut self, segment: u64, bytes: &Bytes) -> Vec<Found> {
-        for (state, seal) in seals_after(0, bytes, |of| of == segment) {
-            let Some(state) = state else { continue };
+        for (state, addendum) in seals_after(0, bytes, |of| of == segment).filter_map(|(said, _)| said) {
             (self.oldest, self.fence) = (self.oldest.max(state.oldest), self.fence.max(state.fence));
             self.note_commit(state.commit);
-            seal.earlier_ends.iter().fold(state.commit.epoch, |later, &end| {
+            addendum.earlier_ends.iter().fold(state.commit.epoch, |later, &end| {
                 self.note_link(end, later);
                 end.epoch
             });

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{entry::FRAME_HEAD, epoch::Position, message::Bequest};
 
-/// The most [`Seal::earlier_ends`]. Each takes about 10 bytes of every group, until the epoch's entries leave the index.
+/// The most [`Addendum::earlier_ends`]. Each takes about 10 bytes of every group, until the epoch's entries leave the index.
 pub const MAX_EARLIER_ENDS: usize = 4;
 
 /// Follows the state that ends a group, as an `Option`, so that the zeros or nothing that releases
 /// up to 0.2.0 stored read as none.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Seal {
     /// The segment and offset of its own frame.
     pub at: (u64, u64),
@@ -20,8 +20,13 @@ pub struct Seal {
     /// Where its group begins. All before that had been synced. Releases before 0.4.0 stored zeros or nothing.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub start: u64,
+}
+
+/// Follows a seal, except in a segment of format 1, which has something else there. Releases before 0.7.0 stored zeros or nothing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Addendum {
     /// The last entry of each epoch before that of the state's commit mark, newest first. Without these, damage to one
-    /// seal and one opening would hide that a whole group of an earlier epoch is committed. Releases before 0.7.0 stored none.
+    /// seal and one opening would hide that a whole group of an earlier epoch is committed.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub earlier_ends: Vec<Position>,
     /// The [birth](rankcast_wire::disk::Outcome::Synced) of the file that it was written to. A segment's second seal has
@@ -47,6 +52,6 @@ impl Sealer {
 
     /// The seal of a frame that comes next, at this offset.
     pub fn seal(&self, offset: u64) -> Seal {
-        Seal { at: (self.segment, offset), chain: self.chain.clone().finalize(), ..Seal::default() }
+        Seal { at: (self.segment, offset), chain: self.chain.clone().finalize(), bequest: None, start: 0 }
     }
 }
