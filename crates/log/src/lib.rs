@@ -16,6 +16,7 @@ mod pieces;
 mod receipts;
 mod sighting;
 mod store;
+mod trial;
 mod writer;
 
 pub use keeper::{Keeper, Served};
