@@ -29,6 +29,8 @@ The fourth needs a count as well. A side chooses its era from what it alone know
 | More than 64 eras to leap to | Numbers pass 2^53 at era 512, where JSON's readers round them. That trades a wrong answer after two operators' orders for one after a few ordinary ones |
 | Choose the era by the first keeper that survives on that side, as sides share none | It fails where both have replaced all. And a second order must not land on the other side's first, which takes five leaps that are far apart and no sums of each other: 40 to 80 eras, beside the 64 |
 
+The halt and fresh numbers have since been [built and measured](restored-disks-and-memory.md). That also showed that a restore of files, unlike one of blocks, can be told from a power cut.
+
 We also rejected a random start within the era, wrongly. It is [now built](bugs/log-both-sides-order-one-era.md#offsets-within-the-era), and so is [the hypervisor's word](bugs/log-restored-memory-goes-unseen.md) for the first row.
 
 ## Halts

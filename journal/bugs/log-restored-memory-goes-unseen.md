@@ -16,6 +16,6 @@
 
 **Test.** `hosts/test_snapshots.py`, where a file stands in for the device. We had no hypervisor to restore, so the device's layout rests on its header, and the unit's access to a real one is untried.
 
-**What is left.** The counter needs Linux 7.0 and a hypervisor that offers it. Elsewhere the [argument](../what-no-log-can-know.md) holds, with its two expected failures.
+**What is left.** The counter needs Linux 7.0 and a hypervisor that offers it. Elsewhere the [argument](../what-no-log-can-know.md) holds, with its two expected failures. [Two rules against it](../restored-disks-and-memory.md) were built, and cost ordinary faults too much.
 
 **Cost.** On such machines, one more system call for each round and each send. A machine that is saved and loaded once restarts its nodes too. An embedded receiver only stops, and its program must start it again.

@@ -16,7 +16,6 @@ mod pieces;
 mod receipts;
 mod sighting;
 mod store;
-mod trial;
 mod writer;
 
 pub use keeper::{Keeper, Served};

@@ -23,7 +23,6 @@ use crate::{
     epoch::{Fence, era, era_floor},
     ledger::Step,
     message::{self, Bequest, Message, Promise},
-    trial::{self, Rule},
 };
 
 /// The first attempt at an epoch gets this long. Each failure doubles it, up to 16 times.
@@ -409,15 +408,9 @@ impl Writer {
         let flights = history ^ terms.vote.charter.as_deref().map_or(0, salt);
         let offset = self.group.mesh.era_offsets(self.group.id, era(epoch)).max().unwrap_or(0);
         let next = ledger.next.max(era_start(era(epoch)).saturating_add(offset));
-        let is_cold = may_be_put_back && !founds && !self.candidacy.has_led;
-        if next < self.acknowledged || (is_cold && trial::is_on(Rule::Halt)) {
+        if next < self.acknowledged {
             return self.lose_log(out);
         }
-        let is_strange = !founds && adopted.epoch != self.candidacy.won;
-        let jumps =
-            (is_cold && trial::is_on(Rule::Jump)) || (is_strange && trial::is_on(Rule::JumpAtEachEpoch));
-        // A day's numbers at the full rate lie below the least jump. Two jumps from one backup must differ.
-        let next = if jumps { next + self.rng.random_range(1 << 28..1 << 36) } else { next };
         let is_twins = self.candidacy.has_led && adopted.epoch > self.candidacy.won;
         if let Some(charter) = terms.vote.charter.as_ref().filter(|it| it.writer != self.group.me || is_twins)
         {

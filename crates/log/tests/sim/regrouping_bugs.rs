@@ -18,13 +18,13 @@ use crate::{
 const ALL: [usize; 5] = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
 
 /// The number that a new batch gets at this source. The checker would fail first if it is a used one, so it forgets them.
-pub fn next_number(world: &mut World, source: usize) -> Option<Seq> {
+fn next_number(world: &mut World, source: usize) -> Option<Seq> {
     world.checker = Checker::default();
     offer(world, source, "q", 1)
 }
 
 /// The source and two keepers commit a batch beyond a split. On this side those two are restored from earlier backups.
-pub fn reuses_a_number_on_restored_keepers(new_keys: bool, back_up: fn(&MemoryDisk) -> MemoryDisk) -> bool {
+fn reuses_a_number_on_restored_keepers(new_keys: bool, back_up: fn(&MemoryDisk) -> MemoryDisk) -> bool {
     let [a, b] = keepers();
     let (world, load) = &mut busy(3);
     load.finish(world);

@@ -16,7 +16,7 @@ const B: usize = KEEPER + 1;
 const C: usize = KEEPER + 2;
 
 /// An idle deployment, which is the same at each call, so many milliseconds on.
-pub fn idle(millis: u64) -> World {
+fn idle(millis: u64) -> World {
     let (mut world, mut load) = busy(3);
     load.finish(&mut world);
     world.run(ms(millis));
@@ -24,7 +24,7 @@ pub fn idle(millis: u64) -> World {
 }
 
 /// The standby takes over, and commits a batch with the first two keepers. Returns its number.
-pub fn take_over_unheard(world: &mut World) -> u64 {
+fn take_over_unheard(world: &mut World) -> u64 {
     split(world, &[SOURCE, C]);
     take_over(world);
     offer(world, STANDBY, "q", 1).unwrap()
@@ -58,7 +58,7 @@ fn a_restored_keeper_stays_out_though_it_knows_nothing_of_the_standby_that_took_
 
 /// The writer and the third keeper stand still from `frozen_ms` after the second keeper's snapshot. The standby takes
 /// over, commits, and starts again with no disk. The first keeper dies, and the second is put back.
-pub fn freeze_through_a_takeover(frozen_ms: u64, standby_hears: bool, keeper_leads_ms: u64) -> World {
+fn freeze_through_a_takeover(frozen_ms: u64, standby_hears: bool, keeper_leads_ms: u64) -> World {
     let mut world = idle(frozen_ms);
     [SOURCE, C].into_iter().for_each(|host| world.kill(host));
     take_over_unheard(&mut world);
