@@ -139,7 +139,8 @@ impl Batch {
         self.mark.set_taken(self.seq, is_taken);
     }
 
-    /// For a consumer: whether an earlier run of it may have had this batch. If not, none has, at any listed receiver.
+    /// For a consumer: whether an earlier run of it may have had this batch. If not, none has, unless one still
+    /// runs at a receiver that this one cannot reach.
     pub fn may_repeat(&self) -> bool {
         self.mark.may_repeat(self.seq)
     }

@@ -42,6 +42,9 @@ def test_two_hosts_dilate_time_alike(grid, dilate):
     # A busy machine may make the run void.
     assert checked.returncode == (2 if summary["void"] else 0)
     assert summary["ok"] and summary["delivered"] == 4 * summary["acknowledged"] == 120
-    factors = [json.loads(Path(grid.root, f"out/{host}/dilation.jsonl").read_text().splitlines()[-1]) for host in (0, 1)]
+    factors = [
+        json.loads(Path(grid.root, f"out/{host}/dilation.jsonl").read_text().splitlines()[-1])
+        for host in (0, 1)
+    ]
     assert factors[1]["factor"] == pytest.approx(factors[0]["factor"], rel=0.1)
     assert summary["dilation"] >= 4 and all(host["timers"]["fired"] > 0 for host in factors)
