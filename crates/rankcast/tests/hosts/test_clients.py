@@ -40,8 +40,8 @@ def test_a_client_whose_machine_vanishes_is_dropped_within_a_minute(
 
 def test_a_receiver_whose_disk_has_filled_still_saves_its_consumers(grid: Grid) -> None:
     grid.init()
-    script = """cp -a receiver-1 was && mount -t tmpfs -o size=4m none receiver-1
-        cp -a was/. receiver-1 && exec "$@" """
+    script = """cp -a receiver-1 ../was && mount -t tmpfs -o size=4m none receiver-1
+        cp -a ../was/. receiver-1 && exec "$@" """
     grid.launch("receiver-1", under=["unshare", "--mount", "sh", "-c", script, "sh"])
     grid.start()
     inside = ["nsenter", "--mount", "--wd", f"--target={grid.nodes['receiver-1'].pid}"]
