@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rankcast_evidence::{Emission, Terms};
 use rankcast_plan::{Feed, StageId};
-use rankcast_topology::{Hash, LinkId, NodeId, SecretKey};
+use rankcast_topology::{Buffer, Hash, LinkId, NodeId, SecretKey};
 use rankcast_wire::{Budget, Identity, Outbox, Time};
 
 use crate::{
@@ -70,13 +70,15 @@ impl Outlet {
     pub fn new(identity: &Identity) -> Self {
         let [a, b, c, d, ..] = identity.seed("emission serials");
         let serials = Serials::new(u32::from_le_bytes([a, b, c, d]));
+        let mut offers = Offers::default();
+        offers.longest = Some(identity.mesh.allowance_lasts(identity.node, Buffer::Offers));
         Self {
             node: identity.node,
             key: identity.key.clone(),
             former_key: None,
             muted: Muted::default(),
             retained: Retained::default(),
-            offers: Offers::default(),
+            offers,
             serials,
             unsigned: Budget::new(UNSIGNED.0, UNSIGNED.1),
         }

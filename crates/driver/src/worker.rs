@@ -1,10 +1,14 @@
 //! What every worker does with datagrams and mail.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use rankcast_link::Kind;
 use rankcast_protocol::Input;
-use rankcast_topology::{LinkId, Role};
+use rankcast_topology::{Buffer, LinkId, Role};
 use rankcast_wire::{Counter, Identity, Lane, Topic};
 
 use crate::{
@@ -33,7 +37,13 @@ impl<O: Clone> Worker<O> {
         let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role, identity.room) };
         let feeds = Feeds::new(&identity, &placement, index);
         let frames = frames.max(feeds.backlog_bytes().min(identity.room));
-        let backlog = Backlog::new(frames, Class::Messages.budget(role, identity.room));
+        // Worker 0 and those with a stream share the allowance. Frames get three quarters of it.
+        let readers = BTreeSet::from_iter(
+            identity.mesh.streams.keys().map(|&id| placement.worker(Lane::Stream(id))).chain([0]),
+        );
+        let quarter = identity.mesh.allowance(identity.node, Buffer::Backlog) / readers.len() / 4;
+        let backlog =
+            Backlog::new(frames.min(3 * quarter), Class::Messages.budget(role, identity.room).min(quarter));
         let (lanes, outgoing, lag, load) = Default::default();
         Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, lag, load }
     }

@@ -2,8 +2,8 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU8, thread::available_parallelism};
 
-use rankcast_driver::{BACKLOG_BYTES, Placement};
-use rankcast_topology::{LinkId, Mesh, NodeId, Role, Stream, StreamId};
+use rankcast_driver::{BACKLOG_BYTES, Class, Placement};
+use rankcast_topology::{Buffer, LinkId, Mesh, NodeId, Role, Stream, StreamId};
 use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
@@ -75,7 +75,32 @@ pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId, placement: &Placement, wo
     let share =
         own.map(|(_, stream)| stream_load(mesh, stream)).sum::<u64>() as f64 / load(mesh, node).max(1) as f64;
     let all = (load(mesh, node) * 45 / 1_000).saturating_sub(8 << 20).min(BACKLOG_BYTES as u64);
+    let all = all.min(mesh.allowance(node, Buffer::Backlog) as u64 / 2);
     if takes_feeds(mesh, node) { (all as f64 * share) as usize } else { 0 }
+}
+
+/// The bytes of each class of mail that may wait for one `worker` of so many `workers`.
+pub(crate) fn mail_budgets(
+    mesh: &Mesh,
+    node: NodeId,
+    room: usize,
+    (worker, workers): (usize, usize),
+) -> [usize; Class::COUNT] {
+    let (role, mail) = (mesh.nodes[&node].role, mesh.allowance(node, Buffer::Mail));
+    let mut budgets = [0; Class::COUNT];
+    for (class, allowance) in [
+        // Senders count a flight once for each link, though all of them hold the same bytes.
+        (Class::Frames, if worker == 0 { mail / 4 } else { mail }),
+        // All messages pass worker 0.
+        (Class::Messages, if worker == 0 { mail / 4 } else { mail / 4 / workers }),
+        (Class::Audits, mesh.allowance(node, Buffer::Audits) / 4),
+        // Notes are small, and clients' requests count in a source's fixed part.
+        (Class::Notes, usize::MAX),
+        (Class::Calls, usize::MAX),
+    ] {
+        budgets[class as usize] = class.budget(role, room).min(allowance);
+    }
+    budgets
 }
 
 /// Whether a relay or a receiver has a link on which its neighbour's sending is capped.

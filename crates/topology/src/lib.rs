@@ -17,6 +17,7 @@ mod ids;
 mod keeping;
 mod keys;
 mod lineage;
+mod memory;
 mod model;
 mod moves;
 mod resources;
@@ -46,6 +47,7 @@ pub use identity::{Badge, Identities};
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keeping::{Keeping, STORED_BATCH_BYTES, usable_room};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
+pub use memory::Buffer;
 pub use model::{
     Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
     Stream, Topology, USUAL_WITHIN_MS,

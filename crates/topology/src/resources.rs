@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Topology, compile::within, draft};
-
-/// The least `memory_mb`. Below it, a node's buffers would not hold the flights of one stream.
-const LEAST_MEMORY_MB: f64 = 64.0;
+use crate::{NodeId, Topology, compile::within, draft, memory::least_mb};
 
 /// A node's machine, as far as the topology says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +27,7 @@ impl Resources {
         Ok(Self {
             cores: check("cores", node.cores, 1.0, 1024.0)?,
             nic_mbit: check("nic_mbit", node.nic_mbit, 1.0, 1e7)?,
-            memory_mb: check("memory_mb", node.memory_mb, LEAST_MEMORY_MB, 1e7)?,
+            memory_mb: check("memory_mb", node.memory_mb, least_mb(node.role, node.store_mb).into(), 1e7)?,
         })
     }
 }

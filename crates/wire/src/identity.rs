@@ -1,6 +1,6 @@
 //! Who a state machine is.
 
-use rankcast_topology::{Mesh, NodeId, SecretKey};
+use rankcast_topology::{Buffer, Mesh, NodeId, SecretKey, StreamId};
 
 /// A node's place in the mesh.
 #[derive(Clone, Debug)]
@@ -20,6 +20,11 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The most bytes of a stream that the node's declared memory lets it hold in a buffer.
+    pub fn allowance(&self, stream: StreamId, buffer: Buffer) -> usize {
+        self.mesh.stream_allowance(self.node, stream, buffer)
+    }
+
     /// A secret seed for one purpose.
     pub fn seed(&self, purpose: &str) -> [u8; 32] {
         blake3::keyed_hash(&self.entropy, purpose.as_bytes()).into()

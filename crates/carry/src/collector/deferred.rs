@@ -36,9 +36,13 @@ impl Audit {
 }
 
 /// The audit that must go if these hold too much. It is the largest, so that one uplink's displace no others.
-pub fn excess<'a, K: Ord>(audits: impl Iterator<Item = (K, &'a Audit)> + Clone) -> Option<K> {
+pub fn excess<'a, K: Ord>(
+    audits: impl Iterator<Item = (K, &'a Audit)> + Clone,
+    allowance: Option<usize>,
+) -> Option<K> {
     let sizes = audits.map(|(key, audit)| (Arrival::bytes(&audit.arrivals), key));
-    let full = sizes.clone().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WAITING_BYTES;
+    let full = sizes.clone().map(|(bytes, _)| bytes).sum::<usize>()
+        > MAX_WAITING_BYTES.min(allowance.unwrap_or(usize::MAX));
     sizes.max().filter(|_| full).map(|(_, key)| key)
 }
 
@@ -47,9 +51,17 @@ pub struct Deferred {
     waiting: BTreeMap<Seq, Audit>,
     pub refetch: Refetch,
     ready: Vec<Job>,
+    allowance: Option<usize>,
 }
 
 impl Deferred {
+    /// Its two tables hold no more than so many bytes between them.
+    pub fn within(bytes: usize) -> Self {
+        let mut deferred = Self { allowance: Some(bytes / 2), ..Self::default() };
+        deferred.refetch.allowance = deferred.allowance;
+        deferred
+    }
+
     /// Of those that wait for their batch the oldest stay, since they are repaired first.
     pub fn add(&mut self, audit: Audit, batch: Option<Generation>) {
         if let Some(batch) = batch {
@@ -59,7 +71,7 @@ impl Deferred {
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_last();
         }
-        while let Some(&seq) = excess(self.waiting.iter()) {
+        while let Some(&seq) = excess(self.waiting.iter(), self.allowance) {
             self.waiting.remove(&seq);
         }
     }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::Shape;
 use rankcast_evidence::{Finding, Job, Terms};
-use rankcast_topology::StreamId;
+use rankcast_topology::{Buffer, StreamId};
 use rankcast_wire::{
     Budget, Counter, Event, Generation, Identity, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
 };
@@ -56,6 +56,7 @@ struct Straggling {
 pub struct Desk {
     pub judge: Judge,
     known: BTreeMap<Seq, Known>,
+    most_known: usize,
     /// How long a batch can be fetched.
     pub retention: Duration,
     /// The newest batches that it let go of because no packet was expected, and when it had learned each.
@@ -81,16 +82,20 @@ impl Desk {
         let busy = identity.mesh.streams.get(&stream).filter(|declared| declared.rate >= BUSY_RATE);
         let shape = busy
             .and_then(|busy| Shape::for_len(code.k.into(), code.t.into(), busy.batch_bytes as usize).ok());
-        let rooms = shape.map(|shape| Rooms::prepared(MAX_KNOWN + MAX_FLIGHT_GENERATIONS, shape.capacity()));
+        let len = identity.mesh.streams.get(&stream).map_or(1, |it| identity.mesh.generations(it).1.max(1));
+        let most_known =
+            (identity.allowance(stream, Buffer::Decoded) / len).clamp(MAX_FLIGHT_GENERATIONS, MAX_KNOWN);
+        let rooms = shape.map(|shape| Rooms::prepared(most_known + MAX_FLIGHT_GENERATIONS, shape.capacity()));
         Self {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
+            most_known,
             retention: identity.mesh.retention,
             settled: VecDeque::new(),
             straggling: None,
             surprised: None,
             next: 0,
-            deferred: Deferred::default(),
+            deferred: Deferred::within(identity.allowance(stream, Buffer::Audits) / 2),
             audits: BTreeMap::new(),
             next_sample: None,
             secret: ChaCha8Rng::from_seed(identity.seed("audit samples")),
@@ -108,7 +113,7 @@ impl Desk {
     /// Lets go of the batches that no packet is expected for.
     pub fn sweep(&mut self, now: Time) {
         self.straggling.take_if(|spell| spell.until <= now);
-        while let crowded = self.known.len() > MAX_KNOWN
+        while let crowded = self.known.len() > self.most_known
             && let Some((&seq, oldest)) = self.known.first_key_value()
             && (crowded || now.since(oldest.learned) > KNOWN_FOR)
         {

@@ -16,6 +16,8 @@ const MAX_WAITING: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Refetch {
+    /// Its part of the node's declared memory.
+    pub allowance: Option<usize>,
     /// Oldest first.
     waiting: VecDeque<Audit>,
     /// Apart, so that neither another uplink's packets nor unchecked ones can hide those known to be wrong.
@@ -38,7 +40,7 @@ impl Refetch {
         }
         let seq = audit.seq();
         self.waiting.push_back(audit);
-        while let Some(at) = excess(self.waiting.iter().enumerate()) {
+        while let Some(at) = excess(self.waiting.iter().enumerate(), self.allowance) {
             self.waiting.remove(at);
         }
         Some(seq)

@@ -31,6 +31,8 @@ pub struct Offers {
     pub to_unpark: Vec<Seq>,
     children: BTreeMap<LinkId, Child>,
     called_until: Time,
+    /// How long the node's declared memory holds its parcels.
+    pub longest: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -120,8 +122,9 @@ impl Offers {
         out: &mut Outbox,
     ) {
         let (child, now) = (self.children.entry(link).or_default(), out.now);
+        let keep = (KEEP + 2 * delay).min(self.longest.unwrap_or(Duration::MAX));
         while child.kept.len() >= LEAST_KEPT
-            && child.kept.pop_front_if(|kept| now.since(kept.made) > KEEP + 2 * delay).is_some()
+            && child.kept.pop_front_if(|kept| now.since(kept.made) > keep).is_some()
         {}
         let mut kept = Kept { end, made: now, need, parcel, sent: (0, now) };
         if child.awaits(end, need, now) {

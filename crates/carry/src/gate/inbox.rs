@@ -110,6 +110,8 @@ pub struct Inbox {
     slots: BTreeMap<u32, Box<Slot>>,
     arrivals: VecDeque<(Time, u32)>,
     held_bytes: usize,
+    /// Its part of the node's declared memory.
+    pub allowance: usize,
     pub asking: Asking,
     /// Headers that may still fail their check. It keeps forgeries from using up the core.
     pub forgeries: Budget,
@@ -126,6 +128,7 @@ impl Default for Inbox {
             slots: BTreeMap::new(),
             arrivals: VecDeque::new(),
             held_bytes: 0,
+            allowance: usize::MAX,
             asking: Asking::default(),
             forgeries: Budget::new(100.0, 16),
             stale: Budget::new(2000.0, 2000),
@@ -170,7 +173,8 @@ impl Inbox {
 
     pub fn sweep(&mut self, out: &mut Outbox) {
         while let Some((_, serial)) = {
-            let crowded = self.arrivals.len() > MAX_PARCELS || self.held_bytes > MAX_HELD_BYTES;
+            let crowded =
+                self.arrivals.len() > MAX_PARCELS || self.held_bytes > MAX_HELD_BYTES.min(self.allowance);
             self.arrivals.pop_front_if(|(came, _)| crowded || out.now.since(*came) >= PATIENCE)
         } {
             let Some(slot) = self.slots.remove(&serial) else { continue };

@@ -21,7 +21,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
+use rankcast_topology::{Buffer, Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
 use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era};
 
 pub use self::window::FlightId;
@@ -112,6 +112,8 @@ pub struct Gate {
     pub calls: Calls,
     window: Window,
     inboxes: BTreeMap<LinkId, Box<Inbox>>,
+    /// What they may hold between them. Each is sure of an equal part.
+    allowance: usize,
     pub down: BTreeSet<LinkId>,
     /// The keys that far ends had earlier in their present sessions.
     former_keys: BTreeSet<(LinkId, PublicKey)>,
@@ -131,6 +133,7 @@ impl Gate {
             calls: Calls::default(),
             window: Window::default(),
             inboxes: BTreeMap::new(),
+            allowance: identity.allowance(stream, Buffer::Early),
             down: BTreeSet::new(),
             former_keys: BTreeSet::new(),
             committed: None,
@@ -202,6 +205,8 @@ impl Gate {
         self.down.remove(&link);
         self.window.sweep(out.now);
         let mut inbox = self.inboxes.remove(&link).unwrap_or_default();
+        inbox.allowance =
+            self.allowance.saturating_sub(self.held_bytes()).max(self.allowance / (self.inboxes.len() + 1));
         inbox.sweep(out);
 
         let (mut passed, mut left) = (Passed::default(), frames.len());

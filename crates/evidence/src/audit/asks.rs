@@ -72,7 +72,7 @@ impl<T: Copy + PartialEq> Asks<T> {
         let Want::Packets { generation, used, .. } = want;
         let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
         let mut routes = self.router.routes(mesh, self.node, holder, shunned);
-        let (crowd, held) = (terms.plan().plan.sinks(), Hold::sure_time(mesh, terms.header().stream));
+        let (crowd, held) = (terms.plan().plan.sinks(), Hold::sure_time(mesh, holder, terms.header().stream));
         let (start, lead) = (out.now + hold_off(crowd, held / 3, self.draw()), span(crowd, held / 6));
         routes.sort_by_key(|route| patience(mesh, route));
         for (nth, route) in routes.into_iter().enumerate() {

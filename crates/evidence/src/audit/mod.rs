@@ -20,7 +20,7 @@ use std::{
 pub use entry_links::{MAX_SIGHTED_LINKS, Sighting, narrow};
 pub use job::{Arrival, Finding, Job};
 use rankcast_plan::Feed;
-use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
+use rankcast_topology::{Buffer, LinkId, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Counter, Event, Identity, Outbox, Time, earliest};
 pub use trails::{Tainted, TrailAuditor};
 
@@ -101,7 +101,7 @@ impl Auditor {
             liars: BTreeSet::new(),
             held_proofs: Vec::new(),
             lots: Lots::new(identity, "hold-offs"),
-            queue: Queue::new(),
+            queue: Queue::new(identity.mesh.allowance(identity.node, Buffer::Audits) / 4),
             inquiries: Inquiries::new(identity),
             next_sighting: BTreeMap::new(),
             next_reminder: BTreeMap::new(),

@@ -52,11 +52,18 @@ pub(super) struct Queue {
     pub budget: Budget,
     classes: BTreeMap<Kind, Class>,
     turn: u64,
+    most_bytes: usize,
 }
 
 impl Queue {
-    pub fn new() -> Self {
-        Self { budget: Budget::new(WORK_PER_SECOND, SAVED), classes: BTreeMap::new(), turn: 0 }
+    /// Its jobs hold no more than the `allowance`.
+    pub fn new(allowance: usize) -> Self {
+        Self {
+            budget: Budget::new(WORK_PER_SECOND, SAVED),
+            classes: BTreeMap::new(),
+            turn: 0,
+            most_bytes: WAITING_BYTES.min(allowance),
+        }
     }
 
     /// Adds a job. Returns how many others had to go.
@@ -83,7 +90,7 @@ impl Queue {
         let sizes = self.classes.iter().flat_map(|(&kind, class)| {
             class.jobs.iter().enumerate().map(move |(at, job)| (Arrival::bytes(&job.arrivals), kind, at))
         });
-        let full = sizes.clone().map(|(bytes, ..)| bytes).sum::<usize>() > WAITING_BYTES;
+        let full = sizes.clone().map(|(bytes, ..)| bytes).sum::<usize>() > self.most_bytes;
         let largest = sizes.max().filter(|_| full);
         largest.and_then(|(_, kind, at)| self.classes.get_mut(&kind)?.jobs.remove(at)).is_some()
     }

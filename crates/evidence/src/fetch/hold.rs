@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Mesh, NodeId, StreamId};
+use rankcast_topology::{Buffer, Mesh, NodeId, StreamId};
 
 use super::route::longest_round_trip;
 
@@ -26,9 +26,9 @@ impl Hold {
     pub(super) const CLEAN: Self = Self { time: Duration::from_secs(1), bytes: 12 << 20 };
 
     /// How long a relay holds an emission even if a suspect keeps the notice of errors from it.
-    pub(crate) fn sure_time(mesh: &Mesh, stream: StreamId) -> Duration {
-        let lasts =
-            Duration::from_secs_f64(Self::CLEAN.bytes as f64 / bytes_a_second(mesh, stream).max(1) as f64);
+    pub(crate) fn sure_time(mesh: &Mesh, holder: NodeId, stream: StreamId) -> Duration {
+        let bytes = Self::CLEAN.within(mesh, holder, stream).bytes;
+        let lasts = Duration::from_secs_f64(bytes as f64 / bytes_a_second(mesh, stream).max(1) as f64);
         lasts.min(Self::CLEAN.time)
     }
 
@@ -41,6 +41,12 @@ impl Hold {
             time: Self::CLEAN.time + round_trip,
             bytes: WAITS_BYTES + (each_second as f64 * round_trip.as_secs_f64()) as usize,
         }
+        .within(mesh, relay, stream)
+    }
+
+    /// The same, in what a relay's declared memory allows.
+    pub(super) fn within(self, mesh: &Mesh, relay: NodeId, stream: StreamId) -> Self {
+        Self { bytes: self.bytes.min(mesh.stream_allowance(relay, stream, Buffer::Evidence)), ..self }
     }
 }
 

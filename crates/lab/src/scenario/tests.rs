@@ -162,10 +162,10 @@ fn hosts_keep_a_region_together_and_a_log_apart() {
 #[test]
 fn a_role_declares_the_machines_of_nodes_that_do_not_themselves() {
     let own = CHAIN.replace(r#"role = "relay""#, r#"role = "relay", cores = 4"#);
-    let roles = "[roles]\nrelay = { cores = 12, nic_mbit = 1000 }\nkeeper = { memory_mb = 200 }";
+    let roles = "[roles]\nrelay = { cores = 12, nic_mbit = 1000 }\nkeeper = { memory_mb = 300 }";
     let scenario = read(&format!("{own}{roles}")).unwrap();
     let of = |role| scenario.with_role(role).map(|node| node.resources).next().unwrap();
     assert_eq!((of(Role::Relay).cores, of(Role::Relay).nic_mbit), (Some(4), Some(1000)));
-    assert_eq!([Role::Keeper, Role::Source].map(|role| of(role).memory_mb), [Some(200), None]);
+    assert_eq!([Role::Keeper, Role::Source].map(|role| of(role).memory_mb), [Some(300), None]);
     assert!(read(&format!("{CHAIN}roles.keeper.cores = 0")).unwrap_err().contains("cores is 0"));
 }

@@ -342,3 +342,21 @@ fn a_dilated_relays_links_share_its_card() {
     // It takes the batch in for 16 ms, and then sends it out twice.
     assert!(ran["latency_ms"]["max"].as_f64() >= Some(48.0), "{ran}");
 }
+
+#[test]
+fn nodes_keep_within_their_declared_memory_through_an_outage_behind_a_liar() {
+    let folder = tempdir().unwrap();
+    // With their usual limits, the relay's store alone would take the 144 MB that the receiver misses.
+    let scenario = r#"duration = 6
+        quarantine = false
+        generate = { relays = 1, receivers = 2 }
+        traffic = { rate = 500 }
+        roles = { relay = { memory_mb = 100 }, receiver = { memory_mb = 100 } }
+        liar = [{ rank = 4 }]
+        fault = [{ kind = "pause", nodes = "receiver1", at = 0, for = 6 }]"#;
+    fs::write(folder.path().join("s.toml"), scenario).unwrap();
+    let ran = summary(&lab(folder.path(), "run s.toml --json"), 0);
+    for role in ["relay", "receiver"] {
+        assert!(ran["max_rss_mb"][role].as_f64() <= Some(100.0), "{role} in {ran}");
+    }
+}
