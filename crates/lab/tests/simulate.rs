@@ -175,3 +175,31 @@ fn so_does_one_whose_packets_outlive_their_connections() {
     let runs: Vec<_> = (0..4).into_par_iter().map(|_| simulate(&scenario).unwrap()).collect();
     assert!(runs.iter().all(|run| *run == runs[0]));
 }
+
+/// The median latency of a source's batches at this rate, through a relay that declares this, to six receivers.
+fn through_a_relay(rate: u32, declared: &str) -> f64 {
+    let text = format!(
+        "duration = 0.2
+        generate = {{ relays = 1, receivers = 6 }}
+        traffic = {{ rate = {rate} }}
+        roles.relay = {{ {declared} }}"
+    );
+    let text = rankcast_topology::text::Text { file: "test".into(), text };
+    let scenario = Recipe::from_text(Some(text), Flags::default()).unwrap().scenario(1).unwrap();
+    let summary = check(&simulate(&scenario).unwrap());
+    assert!(summary.ok, "{summary}");
+    summary.latency_ms.p50
+}
+
+#[test]
+fn a_relays_links_share_its_card_each_way() {
+    // A batch's 40 packets take 5 ms on this card: once on their way in, and once for each receiver.
+    let [free, carded] = ["", "nic_mbit = 100"].map(|declared| through_a_relay(10, declared));
+    assert!(carded > free + 30.0, "{carded} ms, and {free} without a card");
+}
+
+#[test]
+fn a_relay_has_only_its_declared_cores_and_uses_them_side_by_side() {
+    let [one, four] = ["cores = 1", "cores = 4"].map(|declared| through_a_relay(5000, declared));
+    assert!(one > 2.0 * four, "{one} ms on one core, and {four} on four");
+}

@@ -46,3 +46,4 @@ pub use handle::{Handle, Subscription, Unavailable};
 pub use hooks::{Disk, Hooks, Reading, Shaper, Wire};
 pub use node::{Node, start};
 pub use porch::Porch;
+pub use sizing::place;

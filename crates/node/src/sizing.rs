@@ -114,7 +114,7 @@ fn takes_feeds(mesh: &Mesh, node: NodeId) -> bool {
 }
 
 /// Deals a node's lanes and links out to so many `threads`, or to as many as its declared load needs.
-pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement {
+pub fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement {
     let role = mesh.nodes[&node].role;
     let declared = mesh.resources(node).cores.map(|cores| cores as usize);
     let cores = declared.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));

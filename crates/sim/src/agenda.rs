@@ -6,7 +6,7 @@ use rankcast_driver::Datagrams;
 use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Lane, Time, disk};
 
-use crate::Happening;
+use crate::{Happening, process::Leaving};
 
 /// Something to do later.
 pub enum Due {
@@ -21,6 +21,10 @@ pub enum Local {
     Wake,
     /// The disk gets to a request of the lane's start of this number.
     Disk(Lane, u64, disk::Request),
+    /// A worker hands datagrams to the network card.
+    Leaving(Leaving),
+    /// The card has taken datagrams in.
+    TakenIn(Datagrams),
     /// A newer topology is on disk.
     Saved(Mesh),
     /// The processor gets to the moment at which the node told the outside something.

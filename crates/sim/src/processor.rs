@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::Mesh;
+use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Counter, Time};
 
 /// Nanoseconds on one Zen 5 core: for each of a thing, and for each thousand of its bytes.
@@ -48,46 +48,64 @@ pub const COUNTED: [(Counter, Cost); 6] = [
     (Counter::Audits, Cost(200_000, 0)),
 ];
 
-/// A node with no stated share has a core for so many declared batches a second, and at least one. That leaves
-/// the busiest role half idle, as the runtime's own choice of threads does.
+/// A node that declares no cores and has no stated share has a core for so many declared batches a second, and at least
+/// one. That leaves the busiest role half idle, as the runtime's own choice of threads does.
 const BATCHES_A_CORE: f64 = 1_000.0;
 
-/// One queue of work, which all of a node's lanes share.
+/// A node's cores. One that declares none has a single queue of work, which is as quick as several cores.
 pub struct Processor {
-    /// How many cores' work it does.
+    /// How many real cores' work each does.
     speed: f64,
-    /// When it will have done all that it has been given, by the world's clock.
-    free_at_ns: u64,
+    /// When each will have done all that it has been given, by the world's clock.
+    free_at_ns: Vec<u64>,
+    /// The one that work is given to.
+    core: usize,
+    is_declared: bool,
     used_ns: u64,
 }
 
 impl Processor {
-    pub fn new(share: Option<f64>, mesh: &Mesh) -> Self {
-        let mut processor = Self { speed: 1.0, free_at_ns: 0, used_ns: 0 };
+    pub fn new(share: Option<f64>, mesh: &Mesh, node: NodeId) -> Self {
+        let cores = mesh.resources(node).cores;
+        let (free_at_ns, is_declared) = (vec![0; cores.unwrap_or(1) as usize], cores.is_some());
+        let mut processor = Self { speed: 1.0, free_at_ns, core: 0, is_declared, used_ns: 0 };
         processor.set_share(share, mesh);
         processor
     }
 
     pub fn set_share(&mut self, share: Option<f64>, mesh: &Mesh) {
         let declared: f64 = mesh.streams.values().map(|stream| f64::from(stream.rate)).sum();
-        self.speed = share.unwrap_or((declared / BATCHES_A_CORE).max(1.0));
+        let whole = if self.is_declared { 1.0 } else { (declared / BATCHES_A_CORE).max(1.0) };
+        self.speed = share.map_or(whole, |share| share / self.free_at_ns.len() as f64);
     }
 
-    /// Lets it idle until `now`, if it has nothing left to do.
-    pub fn idle_until(&mut self, now: Time) {
-        self.free_at_ns = self.free_at_ns.max(now.0 * 1000);
+    /// When the first of its cores is free, by the world's clock.
+    pub fn free_at(&self) -> Time {
+        Time(self.free_at_ns.iter().min().expect("it has a core") / 1000)
+    }
+
+    /// Gives the next work to that core, which idles until `now` if it has nothing left to do.
+    pub fn begin(&mut self, now: Time) {
+        self.core =
+            (0..self.free_at_ns.len()).min_by_key(|&core| self.free_at_ns[core]).expect("it has a core");
+        self.free_at_ns[self.core] = self.free_at_ns[self.core].max(now.0 * 1000);
     }
 
     /// Does `count` things, of so many `bytes` in all.
     pub fn spend(&mut self, Cost(each, each_kb): Cost, count: usize, bytes: usize) {
         let work = each * count as u64 + each_kb * bytes as u64 / 1000;
         self.used_ns += work;
-        self.free_at_ns += (work as f64 / self.speed) as u64;
+        self.free_at_ns[self.core] += (work as f64 / self.speed) as u64;
     }
 
-    /// How far it has got, by the world's clock.
+    /// How far the present work has got, by the world's clock.
     pub fn at(&self) -> Time {
-        Time(self.free_at_ns / 1000)
+        Time(self.free_at_ns[self.core] / 1000)
+    }
+
+    /// Whether threads can run side by side.
+    pub fn is_parallel(&self) -> bool {
+        self.free_at_ns.len() > 1
     }
 
     pub fn used(&self) -> Duration {

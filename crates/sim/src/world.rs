@@ -130,7 +130,7 @@ impl World {
         Self { shards, placement: Arc::new(Placement::single()) }
     }
 
-    /// Spreads the lanes of nodes that start from now on over several workers, which share the node's processor.
+    /// Spreads the lanes of nodes that start from now on over several workers, which share the node's cores.
     pub fn set_placement(&mut self, placement: Placement) {
         self.placement = Arc::new(placement);
     }
@@ -186,7 +186,7 @@ impl World {
                 held_keys: host.keys(),
                 entropy,
             };
-            let processor = (Processor::new(host.cpu_share, &host.mesh), self.placement.clone());
+            let processor = (Processor::new(host.cpu_share, &host.mesh, node), self.placement.clone());
             host.process = Some(Process::start(identity, host.keyring.clone(), host.run, processor, outside));
         }
     }
@@ -283,6 +283,12 @@ impl Shard {
                 }
                 Due::Local { node, run, .. } if self.hosts[&node].run != run => {}
                 Due::Local { node, what: Local::Wake, .. } => self.with_process(node, Process::wake),
+                Due::Local { node, what: Local::Leaving(batch), .. } => {
+                    self.with_process(node, |process, outside| process.machine.leave(batch, outside))
+                }
+                Due::Local { node, what: Local::TakenIn(datagrams), .. } => {
+                    self.with_process(node, |process, outside| process.take_in(datagrams, outside))
+                }
                 Due::Local { node, what: Local::Disk(lane, start, request), .. } => {
                     let done = self.host(node).disk.apply(request);
                     self.post(node, lane, Mail::Disk(lane, start, vec![done]));

@@ -17,7 +17,7 @@ use std::{
 use anyhow::Result;
 use clients::Clients;
 use rand::RngExt;
-use rankcast_sim::{Factory, Happening, WALL_START, World};
+use rankcast_sim::{Factory, Happening, Placement, WALL_START, World};
 use rankcast_topology::NodeId;
 use rankcast_wire::{Lane, Time, disk::MemoryDisk};
 pub use seeds::{Campaign, Failure, campaign};
@@ -38,9 +38,25 @@ const GLANCE: Micros = SECOND / 200;
 /// How long the mesh may take to get ready. The load then begins regardless.
 const WARM_UP: Micros = 20 * SECOND;
 
-/// A mesh of so many nodes has enough to do in each window to be divided into so many shards. Smaller ones run beside each
-/// other, as the seeds of a campaign do.
-const SHARDED: (usize, usize) = (2000, 64);
+/// A mesh has enough to do in each window to be divided into so many shards, from so many nodes on, or from so many
+/// batches a second times its nodes. Smaller ones run beside each other, as the seeds of a campaign do.
+const SHARDS: usize = 64;
+const SHARDED_FROM: (usize, f64) = (2000, 1e6);
+
+fn is_sharded(scenario: &Scenario) -> bool {
+    let peaks =
+        scenario.streams.iter().map(|stream| stream.traffic.rates.iter().copied().fold(0.0, f64::max));
+    let nodes = scenario.nodes.len();
+    nodes >= SHARDED_FROM.0 || nodes >= SHARDS && peaks.sum::<f64>() * nodes as f64 >= SHARDED_FROM.1
+}
+
+/// Starts a node. One that declares its cores has the threads that it would really have.
+fn start(world: &mut World, node: NodeId) {
+    let mesh = world.mesh(node);
+    let threads = mesh.resources(node).cores.map(|_| rankcast_node::place(mesh, node, None));
+    world.set_placement(threads.unwrap_or_else(Placement::single));
+    world.start(node);
+}
 
 /// Word from inside the world.
 enum Word {
@@ -71,6 +87,7 @@ impl Stage {
 
 struct Simulation<'a> {
     scenario: &'a Scenario,
+    is_sharded: bool,
     stage: Stage,
     clients: Clients,
     posts: BTreeMap<NodeId, Post>,
@@ -119,7 +136,7 @@ impl<'a> Simulation<'a> {
             }
             wrappers[&identity.node].wrap(identity, lane, rankcast_protocol::machine(identity, lane))
         };
-        let shards = if mesh.nodes.len() < SHARDED.0 { 1 } else { SHARDED.1 };
+        let shards = if is_sharded(scenario) { SHARDS } else { 1 };
         let factories = (0..shards).map(|_| Box::new(factory.clone()) as Factory).collect();
         let mut world = World::sharded(seeded::rng(scenario.seed, "world", "").random(), factories);
         for (&id, node) in &mesh.nodes {
@@ -132,7 +149,7 @@ impl<'a> Simulation<'a> {
         }
         for (spec, &id) in scenario.nodes.iter().zip(mesh.nodes.keys()) {
             world.set_cpu_share(id, spec.cpu_share);
-            world.start(id);
+            start(&mut world, id);
         }
         let manifest =
             Manifest { zero: 0, simulated: true, memory_backed: false, scenario: scenario.clone() };
@@ -140,6 +157,7 @@ impl<'a> Simulation<'a> {
         let stage = Stage { world, deployment, records, progress, triggers: Vec::new() };
         Ok(Self {
             scenario,
+            is_sharded: shards > 1,
             clients: Clients::new(&stage),
             stage,
             posts,
@@ -176,7 +194,7 @@ impl<'a> Simulation<'a> {
         }
         // Shards' words come in any order.
         let mut words = Vec::from_iter(self.words.try_iter());
-        if self.posts.len() >= SHARDED.0 {
+        if self.is_sharded {
             words.sort_by_key(|&(node, _)| node);
         }
         for (node, word) in words {
@@ -249,7 +267,7 @@ impl<'a> Simulation<'a> {
                 self.snapshots.iter().find(|(of, at, _)| of == node && disk == DiskState::AsOf(*at));
             *self.stage.world.disk(id) = snapshot.map(|snapshot| snapshot.2.clone()).unwrap_or_default();
         }
-        self.stage.world.start(id);
+        start(&mut self.stage.world, id);
     }
 
     fn rewire(&mut self, name: &str, from: &str, id: NodeId, conditions: Conditions) {

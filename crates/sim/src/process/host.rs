@@ -10,7 +10,7 @@ use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Counters, Entropy, Identity, Lane, Time};
 
 use super::{Machine, Mail, socket::SOCKET_BYTES};
-use crate::{Group, processor::Cost, world::Outside};
+use crate::{Card, Group, agenda::Local, processor::Cost, world::Outside};
 
 /// The bytes of a QUIC packet from which its header's mask is drawn.
 const MASK_SAMPLE: Range<usize> = 13..29;
@@ -29,26 +29,64 @@ fn flipped(len: usize, _: usize) -> usize {
     if MASK_SAMPLE.contains(&(len - 1)) { MASK_SAMPLE.start - 1 } else { len - 1 }
 }
 
-impl Simulated<'_> {
-    /// Puts a batch on the wire of a `link`, or of any that has had this route.
-    fn transmit(
-        &mut self,
-        link: Option<LinkId>,
-        Route { near, far }: Route,
+/// What IP and UDP add to each datagram.
+pub fn headers(route: Route) -> usize {
+    if route.far.is_ipv4() { 28 } else { 48 }
+}
+
+/// A batch on its way to the wire of a link, or of any that has had its route.
+pub struct Leaving {
+    way: (Option<LinkId>, Route),
+    batch: Vec<u8>,
+    segment: usize,
+}
+
+impl Machine {
+    /// The sending card takes a batch, in the order of the world's time.
+    pub fn leave(&mut self, Leaving { way, mut batch, segment }: Leaving, outside: &mut Outside) {
+        let pass = |card: &mut Card| card.pass(outside.agenda.now, batch.len(), segment, headers(way.1));
+        if let Some(at) = self.sending.as_mut().and_then(pass) {
+            self.put_on_wire(at, way, &mut batch, segment, outside);
+        }
+    }
+
+    fn put_on_wire(
+        &self,
+        at: Time,
+        (link, Route { near, far }): (Option<LinkId>, Route),
         batch: &mut [u8],
         segment: usize,
+        outside: &mut Outside,
     ) {
-        let (processor, Outside { listeners, wires, .. }) = (&mut self.machine.processor, &mut *self.outside);
-        processor.spend(Cost::SEND, 1, batch.len());
+        let Outside { listeners, wires, .. } = &mut *outside;
         // A link that is tried at another address may reach the far end of a different one.
         let own = link.and_then(|link| listeners.get_key_value(&((far, near), link)));
         let any = || listeners.range(((far, near), LinkId(0))..=((far, near), LinkId(u32::MAX))).next();
         let Some((&(_, laid), &to)) = own.or_else(any) else { return };
-        let Some(wire) = wires.get_mut(&(link.unwrap_or(laid), self.machine.node)) else { return };
-        let (route, headers) = (Route { near: far, far: near }, if far.is_ipv4() { 28 } else { 48 });
-        for Group { at, span } in wire.send(processor.at(), batch, segment, headers, flipped) {
-            let datagrams = Datagrams { route, read: Read::copy(&batch[span]), segment, reached: at };
-            self.outside.deliver(at, to, datagrams);
+        let Some(wire) = wires.get_mut(&(link.unwrap_or(laid), self.node)) else { return };
+        let route = Route { near: far, far: near };
+        for Group { at, span } in wire.send(at, batch, segment, headers(route), flipped) {
+            outside.deliver(
+                at,
+                to,
+                Datagrams { route, read: Read::copy(&batch[span]), segment, reached: at },
+            );
+        }
+    }
+}
+
+impl Simulated<'_> {
+    fn transmit(&mut self, link: Option<LinkId>, route: Route, batch: &mut [u8], segment: usize) {
+        self.machine.processor.spend(Cost::SEND, 1, batch.len());
+        let (at, way) = (self.machine.processor.at(), (link, route));
+        if self.machine.sending.is_some() {
+            self.machine.schedule(
+                at,
+                Local::Leaving(Leaving { way, batch: batch.to_vec(), segment }),
+                self.outside,
+            );
+        } else {
+            self.machine.put_on_wire(at, way, batch, segment, self.outside);
         }
     }
 }
@@ -101,7 +139,8 @@ impl Host<Outlet> for Simulated<'_> {
     }
 
     fn next_mail(&mut self) -> Option<Mail> {
-        self.machine.threads[self.worker].mail.pop_front()
+        let at = self.machine.processor.at();
+        self.machine.threads[self.worker].mail.pop_front_if(|(sent, _)| *sent <= at).map(|(_, mail)| mail)
     }
 
     fn post(&mut self, worker: usize, mail: Mail) {
