@@ -422,3 +422,9 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 | `copies_do_not_flood…` | Looser than when it was new: 90 kB/s for 100, on 24 seeds for 8. A link that falls slowly behind passes. | Still so. The flood is a known issue. |
 | Two of `outages.rs` on added streams | Weaker than when they were new: they wait 4 s, or for the stream's beginning, before they publish. | Still so. `cli.md` states that window. |
 | The refusal of an order whose keeper is unheard, in `orders.rs` | An expected failure, as its fix refused merges and was undone. | The bug is a known issue. |
+
+## Automatic failover in the `cli` and `hosts` grids
+
+Both suites used to choose their writer by hand unless a variable said otherwise, while every new deployment fails over by itself. So the default that users get was the one that CI did not run. The grids now get the default, and the variable has gone. A test that is about which source writes, or about having none, asks for manual failover by name.
+
+We expected many tests to flake, as a writer that has no processor for 150 ms is deposed. None did, in a run of each suite with eight and six tests at once on three cores of a machine with a load of over 100. The likely reason is that a stream's home takes it back when a publisher keeps trying there.

@@ -49,12 +49,12 @@ impl Grid {
         Self::with_rate(2000)
     }
 
-    /// The same, with a declared rate. The test chooses which source writes, unless `AUTO_FAILOVER` is set.
+    /// The same, with a declared rate. As in any new deployment, a standby takes over by itself.
     pub fn with_rate(rate: u32) -> Self {
-        Self::init(rate, std::env::var_os("AUTO_FAILOVER").is_none())
+        Self::init(rate, false)
     }
 
-    /// For a test that needs no standby to take over, whatever `AUTO_FAILOVER` says.
+    /// For a test that is about which source writes, or about having none.
     pub fn with_manual_failover() -> Self {
         Self::init(2000, true)
     }

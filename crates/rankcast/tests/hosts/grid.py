@@ -61,10 +61,7 @@ class Grid:
         return self.root / name
 
     def init(self, *flags: str, rate: int = 100) -> None:
-        failover = (
-            [] if "AUTO_FAILOVER" in os.environ or "--manual-failover" in flags else ["--manual-failover"]
-        )
-        self.ok("init", ".", *failover, "--rate", str(rate), *flags)
+        self.ok("init", ".", "--rate", str(rate), *flags)
 
     def names(self) -> list[str]:
         return [config.parent.name for config in self.root.glob("*/node.toml")]
