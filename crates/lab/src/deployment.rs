@@ -154,11 +154,16 @@ impl Deployment {
     pub fn restart_log(&mut self, name: &str) -> Result<Vec<NodeId>, Mistake> {
         for stream in self.draft.streams.iter_mut().filter(|stream| stream.name == name) {
             stream.era += 1;
-            let running = stream.keepers.iter().filter(|&keeper| !self.dead.contains(keeper));
-            let runs = BTreeMap::from_iter(running.map(|keeper| (keeper.clone(), draft::ANY_RUN.into())));
-            let is_enough = runs.len() > stream.keepers.len() / 2;
-            stream.order =
-                is_enough.then_some(draft::Order { era: stream.era, writer: None, runs, gives_up: false });
+            let running = Vec::from_iter(stream.keepers.iter().filter(|&keeper| !self.dead.contains(keeper)));
+            let named = if running.len() > stream.keepers.len() / 2 {
+                running
+            } else {
+                stream.keepers.iter().collect()
+            };
+            let runs =
+                BTreeMap::from_iter(named.into_iter().map(|keeper| (keeper.clone(), draft::ANY_RUN.into())));
+            // The lab's publishers offer again whatever is in doubt, so that the load goes on.
+            stream.order = Some(draft::Order { era: stream.era, writer: None, runs, gives_up: false });
         }
         self.sign()?;
         let streams = self.mesh.streams.values().filter(|stream| stream.name == name);

@@ -80,6 +80,9 @@ pub fn run(args: Args) -> Result<()> {
                 desk.signed.iter().chain(&other).for_each(|side| show_renewed(side, &mesh));
                 desk.signed.iter().zip(&other).for_each(|(own, other)| show_unlinked([own, other], &mesh));
                 give_up.check(losses(desk.signed.as_ref(), other.as_ref(), &mesh), "signed")?;
+                if let (Some(before), None) = (&desk.signed, &other) {
+                    give_up.check_revoked(before, &mesh, "signed")?;
+                }
                 desk.save(&mesh)?;
                 other.iter().try_for_each(|other| desk.note_merge(&mesh, other))?;
                 println!(

@@ -46,11 +46,6 @@ pub struct ApplyArgs {
     // Turn it on in scripts.
     #[arg(long, short)]
     yes: bool,
-    /// Go on delivering what a source committed under a key that this version revokes
-    // Off by default, as those may be a thief's. Turn it on if they cannot be, and else revoke with `log expire`. See
-    // journal/revoking-in-a-script.md.
-    #[arg(long)]
-    deliver_revoked: bool,
     #[command(flatten)]
     pub give_up: GiveUp,
     /// How long to wait for every node to report the new version
@@ -129,15 +124,7 @@ impl<'a> Session<'a> {
             .iter()
             .for_each(|thing| println!("  ! {thing} is added anew"));
         self.args.give_up.check(giving_up::dropped(&self.in_force, &next).chain(risks), "applied")?;
-        for stream in giving_up::undiscarded(&self.in_force, &next) {
-            ensure!(
-                self.args.deliver_revoked,
-                "nothing was applied, and the key is not revoked yet: stream {stream} may hold a thief's batches under it. To \
-                 deliver them, add `--deliver-revoked`. To discard those below number N, apply with `rankcast log expire \
-                 {stream} --before N` instead"
-            );
-            println!("  ! stream {stream} still delivers what was committed under the revoked key");
-        }
+        self.args.give_up.check_revoked(&self.in_force, &next, "applied")?;
         if !self.args.yes {
             confirm()?;
         }

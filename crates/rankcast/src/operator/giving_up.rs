@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use rankcast_topology::{Stream, StreamId, Topology};
 
@@ -12,6 +13,11 @@ pub struct GiveUp {
     // can bring its keepers back. See journal/giving-up.md.
     #[arg(long, value_name = "STREAM", value_delimiter = ',')]
     give_up: Vec<String>,
+    /// Go on delivering what a source committed under a key that this version revokes
+    // Off by default, as those may be a thief's. Turn it on if they cannot be, and else revoke with `log expire`. See
+    // journal/revoking-in-a-script.md.
+    #[arg(long)]
+    deliver_revoked: bool,
 }
 
 /// Why a stream may lose acknowledged batches.
@@ -36,6 +42,20 @@ impl GiveUp {
             String::from_iter(lines),
             Vec::from_iter(streams).join(",")
         );
+        Ok(())
+    }
+
+    /// Refuses to revoke a source's key with no word on what becomes of its batches.
+    pub fn check_revoked(&self, before: &Topology, next: &Topology, done: &str) -> Result<()> {
+        for stream in undiscarded(before, next) {
+            ensure!(
+                self.deliver_revoked,
+                "nothing was {done}, and the key is not revoked yet: stream {stream} may hold a thief's batches under it. To \
+                 deliver them, add `--deliver-revoked`. To discard those below number N, apply with `rankcast log expire \
+                 {stream} --before N`, or give the stream `expire_before = N`"
+            );
+            println!("  ! stream {stream} still delivers what was committed under the revoked key");
+        }
         Ok(())
     }
 }
@@ -82,7 +102,7 @@ pub fn raised<'a>(before: &'a Topology, next: &'a Topology) -> impl Iterator<Ite
 }
 
 /// The streams in which `next` revokes a source's key, and discards none of what that key has signed.
-pub fn undiscarded<'a>(before: &'a Topology, next: &Topology) -> Vec<&'a str> {
+fn undiscarded<'a>(before: &'a Topology, next: &Topology) -> Vec<&'a str> {
     let streams = before.streams.iter().filter(|&(&id, stream)| {
         let held = stream.sources.iter().filter_map(|&source| before.key(source));
         held.chain(stream.former_keys.iter().map(|&(_, key)| key)).any(|key| next.is_revoked(key))

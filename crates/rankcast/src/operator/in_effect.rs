@@ -47,18 +47,21 @@ pub struct Change<'a> {
 impl<'a> Change<'a> {
     /// `history` gives an earlier version, if it is at hand.
     pub fn new(before: &'a Topology, next: &'a Mesh, history: impl Fn(u64) -> Option<Mesh>) -> Self {
-        let admission = |id| {
-            let has_all = |earlier: &Topology| readers(next, id).is_subset(&readers(earlier, id));
-            let had_them = |&version: &u64| match version == before.version {
-                true => has_all(before),
-                false => history(version).is_some_and(|earlier| has_all(&earlier)),
-            };
-            let under_this_key = next.sealed_since(id).max(1) - 1..next.version;
-            let lacking = under_this_key.rev().take_while(|&version| version > 0).find(|it| !had_them(it));
-            (id, if has_all(before) { lacking.map_or(0, |version| version + 1) } else { next.version })
-        };
         let sealed = next.streams.keys().copied().filter(|&id| next.is_sealed(id));
-        Self { before, next, admitted: sealed.map(admission).collect() }
+        let mut open = BTreeMap::from_iter(sealed.map(|id| (id, readers(next, id))));
+        let mut admitted = BTreeMap::new();
+        // Notes the streams of which `earlier` lacks a reader, and says whether older versions can still matter.
+        let mut compare = |earlier: Option<&Topology>, after: u64| {
+            let lacks =
+                |&id: &_, now: &mut BTreeSet<_>| earlier.is_none_or(|it| !now.is_subset(&readers(it, id)));
+            admitted.extend(open.extract_if(.., lacks).map(|(id, _)| (id, after)));
+            open.keys().any(|&id| next.sealed_since(id) <= after)
+        };
+        let mut goes_on = compare(Some(before), next.version);
+        for version in (1..next.version).rev().filter(|&version| version != before.version) {
+            goes_on = goes_on && compare(history(version).as_ref().map(|mesh| &***mesh), version + 1);
+        }
+        Self { before, next, admitted }
     }
 
     /// Fails if this command changes any stream's keys, readers or groups.

@@ -198,10 +198,16 @@ impl Session<'_> {
                 // A log that still grows is judged by where it ended at first.
                 let then = first.iter().find(|it| it.name == node.name).map(|it| newest(it, &name));
                 let (keeper, held) = (&node.name, then.filter(|&it| it > 0).unwrap_or(Seq::MAX).min(newest(node, &name)));
-                if log.disk == Some(DiskStatus::Loading) {
+                if let Some(cause) = &log.unreadable {
                     bail!(
-                        "nothing was applied: {keeper} is still reading its disk, and may hold batches that the others \
-                         lack. Run this again once it has, or stop it to give those up"
+                        "nothing was applied: {keeper} cannot read its disk ({cause}), and may hold batches that the others \
+                         lack. Mend that, or move the file out of its data folder, which gives up only the batches in it"
+                    );
+                } else if log.disk == Some(DiskStatus::Loading) {
+                    bail!(
+                        "nothing was applied: {keeper} has yet to read its disk, and may hold batches that the others lack. \
+                         Run this again once it has. If it raises `disk_unusable`, mend or move the file that this names. \
+                         Or stop it, to give those batches up"
                     );
                 } else if held > kept {
                     bail!(

@@ -1,6 +1,6 @@
 //! `--yes` gives up no acknowledged batch, and nothing that was given up is sent a second time unasked.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, os::unix::fs::symlink, time::Duration};
 
 use rankcast_client::{Error, Publisher};
 use rustix::process::Signal;
@@ -121,4 +121,35 @@ fn apply_checks_a_printed_order_and_a_raised_era_as_log_restart_does() {
     grid.ok(&format!("{apply} --give-up north"));
     grid.publish("b");
     assert!(grid.run(JOB, b"a\nc").err.contains("--resend"));
+}
+
+#[test]
+fn an_order_waits_until_its_only_survivors_unreadable_file_is_moved_aside() {
+    let mut grid = Grid::with_rate(100);
+    grid.start_all();
+    grid.publish(&Vec::from_iter((0..200).map(|n| format!("{n:04}{}", "x".repeat(2000)))).join(" "));
+    eventually("every copy", || grid.ok("status keeper-3 --json").contains(r#""newest":200"#));
+    grid.kill("keeper-3");
+    let files = fs::read_dir(grid.path("keeper-3/data")).unwrap().map(|file| file.unwrap().file_name());
+    let segments = BTreeSet::from_iter(
+        files.map(|name| name.into_string().unwrap()).filter(|it| it.starts_with("log-")),
+    );
+    let name = segments.iter().nth(1).filter(|_| segments.len() > 3).expect("too few segments");
+    // Not even root can read a link to itself.
+    let file = grid.path("keeper-3/data").join(name);
+    fs::remove_file(&file).and_then(|()| symlink(name, &file)).unwrap();
+    lose_two_disks(&mut grid);
+
+    let order = format!("{ORDER} --give-up north");
+    let refusal = || grid.run(order.replace("--yes ", "").as_str(), b"").err;
+    eventually("the file's name", || {
+        refusal().contains(&format!("keeper-3 cannot read its disk (data/{name}"))
+    });
+    grid.fails(&order, "keeper-3 cannot read its disk");
+    assert!(is_unchanged(&grid));
+
+    fs::remove_file(file).unwrap();
+    eventually("the order", || grid.run(&order, b"").status.success());
+    let saved = grid.ok("subscribe receiver-1 --from oldest --format lines --count 120");
+    assert_eq!(saved.lines().count(), 120);
 }

@@ -39,7 +39,9 @@ fn a_script_must_say_what_becomes_of_a_revoked_sources_batches() {
         ["show", "rotate"].map(|verb| grid.ok(&format!("keygen {verb} source-1")).trim().to_owned());
     grid.edit("topology.toml", &old, &new);
     grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{old}']"));
-    grid.fails("topology apply --yes --give-up north --wait 0s", "add `--deliver-revoked`");
+    for command in ["topology apply --yes --give-up north --wait 0s", "topology sign"] {
+        grid.fails(command, "add `--deliver-revoked`");
+    }
     assert!(grid.ok("status monitor").contains("topology version 1"));
     grid.ok("topology apply --yes --deliver-revoked --wait 0s");
 }

@@ -11,7 +11,7 @@ use crate::{
 const APPLY: &str = "topology apply --yes --all --wait 50s";
 const APPLY_NOW: &str = "topology apply --yes --wait 0s";
 /// The operator heeds no refusal, and gives up the stream under either spelling.
-const HEEDLESS: &str = "--give-up north,nort";
+const HEEDLESS: &str = "--give-up north,nort --deliver-revoked";
 
 /// A deployment that has only ever had this format, with its monitor running.
 fn monitor_at(format: u8) -> Grid {
