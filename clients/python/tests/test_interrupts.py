@@ -162,8 +162,8 @@ def test_a_subscriber_that_is_losing_its_call_is_not_left_live(mesh: Mesh, failu
 def test_a_lease_ends_though_every_read_is_interrupted(mesh: Mesh) -> None:
     with line_to(mesh, "receiver-1") as line, Subscriber([line.path], [Oldest("north")]) as subscriber:
         assert StateChange("north", State.LIVE) in subscriber
-        # Only `as_of_us` is left, so no lease is renewed.
-        line.doctor = lambda reply: [field for field in reply if field[0] == 2]
+        # Only `as_of_us` and `heard_us` are left, so no lease is renewed.
+        line.doctor = lambda reply: [field for field in reply if field[0] in (2, 30)]
         deadline, events = time.monotonic() + 30, list[Event]()
         for place in count():
             is_interrupted(lambda: events.extend(islice(subscriber, 1)), place % 20)

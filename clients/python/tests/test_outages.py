@@ -214,8 +214,8 @@ def test_a_fallback_that_refuses_does_not_end_a_subscriber_that_is_told_nothing(
     (mesh / "receiver-2/node.toml").write_text("name = 'receiver-2'\n[api]\nsubscribe = []")
     mesh.start("receiver-2")
     with line_to(mesh, "receiver-1") as line:
-        # Only `as_of_us` is left.
-        line.doctor = lambda reply: [field for field in reply if field[0] == 2]
+        # Only `as_of_us` and `heard_us` are left.
+        line.doctor = lambda reply: [field for field in reply if field[0] in (2, 30)]
         with subscribe(mesh, ["line.sock", "receiver-2"], Oldest("north")) as subscriber:
 
             def close_after_two_refusals() -> None:
