@@ -16,7 +16,7 @@ A rule was to become the default unless an ordinary power cut or pause would the
 | pause is restart | A keeper that was paused for longer than a lease takes a new run. |
 | copies | A keeper whose last segment is not the file that it wrote counts as having lost its disk. |
 
-The first four are in commit TRIAL, with `prices.rs`, which gave these figures in the log's simulation. The next commit removes them. Each ordinary fault ran on 40 seeds with three keepers. Each restore is one fixed run. The copies rule was on throughout.
+The first four are in commit b405b950, with `prices.rs`, which gave these figures in the log's simulation. The next commit removes them. Each ordinary fault ran on 40 seeds with three keepers. Each restore is one fixed run. The copies rule was on throughout.
 
 | ordinary fault | copies alone | halt | jump | jump in every epoch | pause is restart |
 | --- | --- | --- | --- | --- | --- |

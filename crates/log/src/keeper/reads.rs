@@ -13,7 +13,12 @@ use rankcast_wire::{
     disk::{Done, Op, Outcome, is_missing},
 };
 
-use super::{Served, endorsing::Endorsing, replica::Replica};
+use super::{
+    Served,
+    endorsing::{Endorsing, StoredFlight},
+    gathering,
+    replica::Replica,
+};
 use crate::{
     entry::{Body, Entry},
     epoch::Position,
@@ -49,6 +54,11 @@ pub enum Reader {
         asked: Range<Seq>,
         held: Range<Seq>,
         span: Span,
+    },
+    /// The new headers of the flights that a repair has read.
+    Headers {
+        ticket: u64,
+        stored: Vec<StoredFlight>,
     },
     /// See [`Replica::read_again`].
     Retry,
@@ -197,7 +207,19 @@ impl Replica {
     }
 
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
+        let served = self.answer_read(done, group, out)?;
+        if served.ticket == gathering::TICKET {
+            self.gathered(&served.flights, false, out);
+            return None;
+        }
+        Some(served)
+    }
+
+    fn answer_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
         let (reader, places) = self.reads.finish(done.token, out)?;
+        if let Reader::Headers { ticket, stored } = reader {
+            return self.take_headers((ticket, stored), done.result, group, out);
+        }
         let sound = match &reader {
             Reader::Archived { asked, held, span, .. } => {
                 self.check_archived(asked, (held, span), done.result, group, out)
@@ -220,7 +242,7 @@ impl Replica {
                     });
                 self.vouch(ticket, flights.collect(), group, out)
             }
-            Reader::Retry => None,
+            Reader::Headers { .. } | Reader::Retry => None,
             Reader::Recheck(at) => {
                 self.catch_up.rechecked = Some(at);
                 None

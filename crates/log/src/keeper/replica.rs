@@ -11,8 +11,8 @@ use rankcast_wire::{
 };
 
 use super::{
-    Served, catch_up::CatchUp, expiry::Retention, fencing::Fencing, holdings::Stock, probe::Probe,
-    reads::Reads, refill::Refill, telling::Telling, tenure::Tenure,
+    Served, catch_up::CatchUp, expiry::Retention, fencing::Fencing, gathering::Gathering, holdings::Stock,
+    probe::Probe, reads::Reads, refill::Refill, telling::Telling, tenure::Tenure,
 };
 use crate::{
     entry::{Body, Entry},
@@ -67,6 +67,7 @@ pub struct Replica {
     abandoned: Option<Seq>,
     pub stock: Stock,
     pub refill: Refill,
+    pub gathering: Gathering,
 }
 
 impl Replica {
@@ -102,6 +103,7 @@ impl Replica {
             abandoned: None,
             stock: Stock::new(now),
             refill: Refill::default(),
+            gathering: Gathering::default(),
         }
     }
 
@@ -477,6 +479,10 @@ impl Replica {
         self.store.flush(state, sizing, out);
         self.fetch(group, out);
         self.refill(group, out);
+        if let Some(flights) = self.reads.endorsing.take_gathered() {
+            self.gathered(&flights, true, out);
+        }
+        self.gather(group, out);
         self.promise(group, out);
         if self.telling.is_due && !self.store.is_writing() {
             self.report_to_holder(group, out);

@@ -2,6 +2,7 @@
 
 mod archive;
 mod charters;
+mod endorsements;
 mod first_format;
 mod index;
 mod kept;
@@ -22,12 +23,13 @@ use archive::Archive;
 pub use archive::Span;
 use bytes::Bytes;
 use charters::Charters;
+use endorsements::Endorsements;
 pub use first_format::FirstState;
 use index::Slot;
 pub use index::{Index, Place};
 use kept::Faults;
 pub use kept::Reading;
-pub use load::{Harm, Loaded, Loader, Progress};
+pub use load::{Harm, Loaded, Loader, MAX_READ, Progress};
 use patches::Patches;
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
@@ -142,7 +144,7 @@ struct Writing {
 
 /// The index, and the files that back it.
 pub struct Store {
-    label: Label,
+    pub label: Label,
     index: Index,
     /// Each segment, and the length of its checkpoint, or 0 if a start does not read that.
     segments: BTreeMap<u64, u64>,
@@ -153,6 +155,7 @@ pub struct Store {
     archive: Archive,
     patches: Patches,
     salvage: Option<Salvage>,
+    pub endorsements: Endorsements,
     faults: Faults,
     /// A full disk has made it let go of all below this number, since the keeper last looked.
     pub shed: Option<Seq>,
@@ -216,6 +219,7 @@ impl Store {
             archive: loaded.archive,
             patches: loaded.patches,
             salvage: loaded.salvage,
+            endorsements: loaded.endorsements,
             faults: Faults::default(),
             shed: None,
             due: 0,

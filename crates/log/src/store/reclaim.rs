@@ -58,6 +58,7 @@ impl Store {
     fn drop_below(&mut self, floor: Seq, out: &mut Outbox) {
         self.archive.drop_below(floor);
         self.patches.drop_below(floor, self.label, out);
+        self.endorsements.drop_below(floor, self.label, out);
         self.note_reading(0..floor, Reading::Sound);
     }
 

@@ -1056,22 +1056,42 @@ fn damage_to_every_copy_raises_an_alarm_though_a_spare_has_never_been_heard() {
     assert!(world.alarmed(KEEPER, "log_cut"));
 }
 
-/// An expected failure: see journal/bugs/log-revoked-key-needs-a-writer.md.
-#[test]
-#[should_panic(expected = "known bug: they wait for a source")]
-fn batches_under_a_key_that_was_revoked_while_a_source_ran_are_served_without_one() {
-    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
-    load.run(1000, world);
-    assert!(Survivor::of(world, KEEPER).serves(1));
+/// Gives the source a new key, and revokes its old one.
+fn revoke(world: &mut World, new_name: &str) {
     let source = world.hosts[SOURCE].node;
     world.kill(SOURCE);
     world.amend(|topology| {
         let key = &mut topology.nodes.get_mut(&source).unwrap().key;
-        topology.additions.past.revoked.insert(std::mem::replace(key, Sample::key("new").public()));
+        topology.additions.past.revoked.insert(std::mem::replace(key, Sample::key(new_name).public()));
     });
-    (world.hosts[SOURCE].name, world.hosts[SOURCE].mesh) = ("new".into(), world.mesh.clone());
+    (world.hosts[SOURCE].name, world.hosts[SOURCE].mesh) = (new_name.into(), world.mesh.clone());
     world.start(SOURCE);
+}
+
+#[test]
+fn batches_under_a_key_that_was_revoked_while_a_source_ran_are_served_without_one() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    load.run(1000, world);
+    assert!(Survivor::of(world, KEEPER).serves(1));
+    revoke(world, "new");
     load.run(5000, world);
     load.finish(world);
-    assert!(Survivor::of(world, KEEPER).serves(1), "known bug: they wait for a source");
+    assert!(Survivor::of(world, KEEPER).serves(1), "they wait for a source");
+}
+
+#[test]
+fn so_are_due_batches_after_a_second_revocation_and_on_a_new_disk_and_their_headers_expire_with_them() {
+    let (world, load) = (&mut keeping(1, 60, None), &mut Load::new());
+    for name in ["second", "third"] {
+        load.run(10_000, world);
+        revoke(world, name);
+    }
+    world.wipe(KEEPER);
+    world.start(KEEPER);
+    load.run(25_000, world);
+    load.finish(world);
+    assert!(oldest(world) == 1 && !KEEPERS.iter().any(|&host| world.alarmed(host, "flight_unverifiable")));
+    check_converged(world, SOURCE);
+    world.run(ms(70_000));
+    assert!(KEEPERS.iter().all(|&host| world.hosts[host].disk.used() < 100_000));
 }

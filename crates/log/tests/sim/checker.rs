@@ -117,6 +117,7 @@ impl Survivor {
                     self.bytes_read += bytes.len() as u64;
                 }
                 flights.extend(self.keeper.disk(done, out).into_iter().flat_map(|read| read.flights));
+                flights.extend(self.keeper.next_endorsed().into_iter().flat_map(|(read, _)| read.flights));
             }
         }
         flights
