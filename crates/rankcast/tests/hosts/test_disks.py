@@ -43,7 +43,7 @@ def test_a_keeper_whose_disk_hangs_is_shown_as_out(grid):
 
 def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
     grid.init()
-    grid.start(*LOG)
+    grid.start(*LOG, "relay-1")
     for _ in range(16):
         grid.publish("x" * 1000)
     eventually("the batches", lambda: segments(grid, "keeper-1")[-1].read_bytes().count(b"x" * 1000) == 16)
@@ -58,7 +58,7 @@ def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
 
 def test_a_segment_that_has_lost_its_label_is_not_taken_for_a_later_format(grid):
     grid.init()
-    grid.start(*LOG)
+    grid.start(*LOG, "relay-1")
     grid.publish("open breaker 7")
     eventually("the batch", lambda: b"open breaker 7" in segments(grid, "keeper-1")[-1].read_bytes())
     grid.kill("keeper-1")
@@ -81,14 +81,14 @@ def test_a_segment_that_has_lost_its_label_is_not_taken_for_a_later_format(grid)
 
 def test_a_keeper_on_a_read_only_disk_serves_what_it_has(grid):
     grid.init()
-    grid.start(*LOG)
+    grid.start(*LOG, "relay-1")
     grid.publish("open breaker 7")
     # The keeper stores that a batch is committed along with a later one.
     grid.publish("later")
     eventually(
         "the batches", lambda: any(b"later" in file.read_bytes() for file in segments(grid, "keeper-1"))
     )
-    grid.kill(*LOG)
+    grid.kill(*LOG, "relay-1")
     grid.launch("keeper-1", under=read_only(grid / "keeper-1/data"))
     eventually("the keeper", lambda: grid.answers("keeper-1"))
     grid.start("relay-1", "relay-2", "receiver-1")
@@ -112,7 +112,7 @@ def test_a_relay_starts_and_forwards_from_a_read_only_folder(grid):
 def test_other_users_cannot_read_a_keepers_log(grid):
     grid.stack.callback(os.umask, os.umask(0o022))
     grid.init()
-    grid.start(*LOG)
+    grid.start(*LOG, "relay-1")
     grid.publish("open breaker 7")
     eventually("a segment", lambda: segments(grid, "keeper-1"))
     segment = segments(grid, "keeper-1")[0]

@@ -127,4 +127,4 @@ def test_a_new_deployment_waits_for_a_relay_and_then_begins_at_the_first_number(
     assert sent.returncode and "relay" in sent.stderr, sent.stdout + sent.stderr
     grid.start("relay-1")
     sent = grid.run("publish", "source-1", "--timeout", "20s", str(grid / "batch"))
-    assert not sent.returncode and sent.stdout.split() == ["1"], sent.stdout + sent.stderr
+    assert not sent.returncode and sent.stdout == "committed 1\n", sent.stdout + sent.stderr

@@ -40,7 +40,7 @@ def test_one_large_batch_shuts_no_publisher_out(grid):
     grid.init(rate=10)
     grid.edit("batch_bytes = 48000", "batch_bytes = 60")
     grid.sign()
-    grid.start(*LOG)
+    grid.start(*LOG, "relay-1")
     grid.publish("first")
     grid.run("publish", "source-1", given="x" * 48_000)
     # It may commit or be refused, but it must end.
