@@ -49,8 +49,8 @@ The first era of a stream that replaces a deleted one at the same source is loss
 
 ## What needs no flag
 
-`log expire` and `expire_before` name the batches that go. Deleting a keeper is refused while it holds the only copy of anything, and has no flag to override that.
+`log expire` and `expire_before` name the batches that go. An order that keeps a majority of disks needs none either, though it does without an absent keeper that may be the only one to hold some batches past `retention_s`. The command says so. To refuse that would make the flag a habit, as nearly every order does without a keeper. Deleting a running keeper is refused while it holds the only copy of anything, and no flag overrides that.
 
 ## Tests
 
-`cli/giving_up.rs`, the merges in `cli/slips.rs` and `cli/operating.rs`, `cli/revoking.rs`, and `a_publisher_is_told_not_to_repeat_a_request_that_was_lost_with_most_disks` in the log's simulation.
+`cli/giving_up.rs`, the merges in `cli/slips.rs` and `cli/operating.rs`, `cli/revoking.rs`, and `a_publisher_is_told_not_to_repeat_a_request_that_was_lost_with_most_disks` in the log's simulation. With the writer's notice taken out, the four tests of `giving_up.rs` that resume or retry failed.

@@ -300,7 +300,8 @@ fn plan_reports_the_highest_rate_and_names_the_cut_above_it() {
 #[test]
 fn plan_fails_exactly_when_it_says_that_the_rates_do_not_fit() {
     let grid = Grid::with_rate(100);
-    let draft = grid.read("topology.toml");
+    // At this loss, 4 batches a second reach the receiver only over an overloaded link.
+    let draft = grid.read("topology.toml").replace("loss = 0.01", "loss = 0.02");
     let mut verdicts = Vec::new();
     for (node, batch_bytes) in [("receiver-1--", 200), ("receiver-1--", 1000), ("standby-1--relay", 1000)] {
         let link = format!("name = \"{node}");
