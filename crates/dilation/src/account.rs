@@ -16,9 +16,11 @@ use crate::{LATE, Nanos, PROCESS, Process, ledger::Ledger, real, timeline::TARDY
 /// A thread sleeps only once its cursor is this far ahead, as each sleep costs the host time. The debt stands meanwhile.
 const QUANTUM: Nanos = 100_000;
 /// A real thread takes about this long to come out of a sleep, which is no processor time.
-const WAKING: Nanos = 50_000;
+const WAKING: Nanos = 60_000;
 /// A call that took less real time than this did not sleep.
 const SHORTEST_SLEEP: Nanos = 50_000;
+/// After so much work at a stretch, other threads get their turn on a core, as they do under Linux.
+const SLICE: Nanos = 3_000_000;
 /// A thread of lower priority gets what others leave, and at least one part in so many of a core.
 const YIELDING_PARTS: Nanos = 10;
 /// One call in so many that send datagrams is timed.
@@ -58,7 +60,7 @@ thread_local! {
 fn with<T>(work: impl FnOnce(&Account, &Process) -> T) -> Option<T> {
     let process = PROCESS.get()?;
     ACCOUNT.with(|account| {
-        if !account.is_charged.get().unwrap_or(process.cores.is_some()) || account.is_busy.replace(true) {
+        if !account.is_charged.get().unwrap_or(process.is_charged) || account.is_busy.replace(true) {
             return None;
         }
         let outcome = work(account, process);
@@ -103,17 +105,20 @@ impl Account {
     /// Works on the machine's cores from the cursor on, and returns when that is done.
     fn work(&self, process: &Process, mut work: Nanos) -> Nanos {
         let mut at = self.cursor.get();
-        let Some(cores) = &process.cores else { return at + work };
-        let cores = || cores.lock().expect("no holder panics");
+        let Some(cores) = process.cores else { return at + work };
         // What the others leave is known only once its time has passed.
         while work > QUANTUM && self.standing().1 {
-            let (until, sure) = (at + work, work / YIELDING_PARTS);
-            cores().book(at, sure);
+            let (until, sure) = (at + work.min(SLICE), work.min(SLICE) / YIELDING_PARTS);
+            cores.book(at, sure);
             self.sleep_until(process, until);
-            work -= sure + cores().glean(at..until, work - sure);
+            work -= sure + cores.glean(at..until, until - at - sure);
             at = until;
         }
-        cores().book(at, work)
+        while work > SLICE {
+            (at, work) = (cores.book(at, SLICE), work - SLICE);
+            self.sleep_until(process, at);
+        }
+        cores.book(at, work)
     }
 
     fn settle(&self, process: &Process) {

@@ -2,10 +2,7 @@
 
 use std::{
     os::fd::RawFd,
-    sync::{
-        Mutex,
-        atomic::{AtomicI64, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
 };
 
 use crate::{Nanos, calendar::Calendar};
@@ -18,7 +15,7 @@ const SOCKETS: usize = 1 << 12;
 
 pub struct Card {
     mbit: u32,
-    calendar: Mutex<Calendar>,
+    calendar: Box<Calendar>,
     /// For each socket, when its next batch of datagrams is in, or 0 if that has not been booked.
     heads: Box<[AtomicI64]>,
 }
@@ -26,7 +23,7 @@ pub struct Card {
 impl Card {
     pub fn new(mbit: u32) -> Self {
         let heads = (0..SOCKETS).map(|_| AtomicI64::new(0)).collect();
-        Self { mbit, calendar: Mutex::new(Calendar::new(1)), heads }
+        Self { mbit, calendar: Calendar::new(1), heads }
     }
 
     fn head(&self, socket: RawFd) -> &AtomicI64 {
@@ -41,7 +38,7 @@ impl Card {
     /// Books a socket's next batch, whose first byte `came` then.
     pub fn book(&self, socket: RawFd, came: Nanos, bytes: u64) {
         let span = (bytes * 8_000 / u64::from(self.mbit)) as Nanos;
-        self.head(socket).store(self.calendar.lock().expect("no holder panics").book(came, span), Relaxed);
+        self.head(socket).store(self.calendar.book(came, span), Relaxed);
     }
 
     /// That batch has been read.

@@ -23,7 +23,7 @@ mod timeline;
 
 use std::{
     io,
-    sync::{Mutex, OnceLock},
+    sync::OnceLock,
     time::{Duration, SystemTime},
 };
 
@@ -48,8 +48,10 @@ pub struct Machine {
 /// This process, once it has joined.
 struct Process {
     timeline: &'static Timeline,
-    /// Where there is no machine, each thread has a core of its own, and is charged only if it asks.
-    cores: Option<Mutex<Calendar>>,
+    /// Whether a thread is charged without asking for that.
+    is_charged: bool,
+    /// With none, each thread has a core of its own.
+    cores: Option<&'static Calendar>,
     card: Option<Card>,
 }
 
@@ -59,10 +61,11 @@ static PROCESS: OnceLock<Process> = OnceLock::new();
 ///
 /// With a `machine`, every thread is charged unless it [opts out](set_charged).
 pub fn join(timeline: &'static Timeline, machine: Option<Machine>) -> io::Result<()> {
-    let cores = machine.map(|machine| Mutex::new(Calendar::new(machine.cores)));
+    let own = || machine.map(|machine| &*Box::leak(Calendar::new(machine.cores)));
+    let cores = timeline.shared_cores().or_else(own);
     let card = machine.and_then(|machine| machine.nic_mbit).map(Card::new);
     PROCESS
-        .set(Process { timeline, cores, card })
+        .set(Process { timeline, is_charged: machine.is_some(), cores, card })
         .map_err(|_| io::Error::other("time is dilated already"))?;
     let _ = SystemTime::now();
     match timeline::WAS_READ.load(std::sync::atomic::Ordering::Relaxed) {

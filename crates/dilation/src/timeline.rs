@@ -16,7 +16,7 @@ use memmap2::MmapOptions;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
-use crate::{Nanos, real};
+use crate::{Nanos, calendar::Calendar, real};
 
 /// No thread sleeps longer than this real time without a look at the timeline. So time speeds up only with this much notice.
 pub const LEAD: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ pub struct Timeline {
     stretches: [Stretch; STRETCHES],
     /// These change all the time, so they lie far from what is read all the time.
     timers: [AtomicU64; 3],
+    cores: Calendar,
 }
 
 /// How well the host has kept up with virtual time.
@@ -196,6 +197,15 @@ impl Timeline {
 
     pub(crate) fn is_loaded(&self, at: Nanos) -> bool {
         (self.marks[0].load(Relaxed)..self.marks[1].load(Relaxed)).contains(&at)
+    }
+
+    /// Has all processes that join from now on share so many cores, in place of their machines' own.
+    pub fn share_cores(&self, cores: u32) {
+        self.cores.set_width(cores);
+    }
+
+    pub(crate) fn shared_cores(&self) -> Option<&Calendar> {
+        self.cores.is_open().then_some(&self.cores)
     }
 
     /// What a thread pays for each second of processor time.

@@ -93,7 +93,8 @@ pub(crate) fn mail_budgets(
         (Class::Frames, if worker == 0 { mail / 4 } else { mail }),
         // All messages pass worker 0.
         (Class::Messages, if worker == 0 { mail / 4 } else { mail / 4 / workers }),
-        (Class::Audits, mesh.allowance(node, Buffer::Audits) / 4),
+        // These get a quarter of the allowance, but each is counted at four times its usual size.
+        (Class::Audits, mesh.allowance(node, Buffer::Audits)),
         // Notes are small, and clients' requests count in a source's fixed part.
         (Class::Notes, usize::MAX),
         (Class::Calls, usize::MAX),

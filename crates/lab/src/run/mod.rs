@@ -63,6 +63,11 @@ pub struct Options {
     /// The dilated seconds that a thread pays for each second of processor time [default: as calibrated]
     #[arg(long, value_name = "SHARE", requires = "dilate", help_heading = "Dilated time")]
     pub charge: Option<f64>,
+    /// Have all nodes and clients share as many cores as the host has, as they would in real time
+    // On, a dilated run can be held against a real one. Off by default, as no mesh could then need more than the host
+    // has. Turn it on to calibrate the charge. See journal/dilated-time.md.
+    #[arg(long, requires = "dilate", help_heading = "Dilated time")]
+    pub shared_cores: bool,
     /// Record when a sample of the batches passes each node
     // On, scripts/where_the_time_goes.py can split a latency into its phases. Off by default, as it writes a line for each
     // flight at each relay. Turn it on to find what to speed up. See journal/where-the-time-goes.md.

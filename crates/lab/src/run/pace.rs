@@ -21,7 +21,7 @@ use crate::{
 
 /// The virtual seconds that a thread pays for each second of processor time. A thread of a dilated run finds its caches
 /// cold, so it uses more than it would in real time. `scripts/calibrate.py` sets this: see journal/dilated-time.md.
-pub const CHARGE: f64 = 0.7;
+pub const CHARGE: f64 = 0.95;
 
 const MOST_FACTOR: f64 = 100_000.0;
 /// The least factor that `auto` picks, and the least that it begins with.
@@ -101,6 +101,9 @@ impl Pace {
         let since = options.start.map(|start| Micros::from(start) * SECOND - RUN_UP);
         ensure!(since.is_none() || dilate != Dilate::Auto, "with --start, give --dilate a factor");
         let (timeline, path) = Timeline::create(since, if since.is_some() { first } else { idle }, charge)?;
+        if options.shared_cores {
+            timeline.share_cores(available_parallelism()?.get() as u32);
+        }
         rankcast_dilation::join(timeline, None)?;
         Ok(Some(Arc::new(Self {
             timeline,
