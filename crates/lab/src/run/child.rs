@@ -31,7 +31,7 @@ use crate::{
     seeded,
 };
 
-/// The first line of standard input.
+/// The first line of standard input. The second checker writes it too, so each new field needs a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
     pub name: String,
@@ -45,7 +45,9 @@ pub struct Setup {
     pub real_links: bool,
     /// Where the run's timeline is, if time is dilated.
     pub timeline: Option<PathBuf>,
+    #[serde(default)]
     pub resources: Resources,
+    #[serde(default)]
     pub is_traced: bool,
     /// The least time between two savings of what the node has used.
     pub usage_period: Duration,
