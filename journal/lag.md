@@ -19,4 +19,6 @@
 | Count only from the newest batch that came. | It says `live, lag 0` again as soon as one batch gets through, while `trace` lists hundreds as not received. |
 | Count all that is missing, and be `behind` only while new batches fail to come. | Chosen. `live, lag 400` says that the feed works now, and that the first subscriber has 400 batches to fetch. |
 
+**Result.** The two scripts now show a lag of 60, and `behind, lag 437`. The cost of the extra inputs was not measured.
+
 **Left out.** A consumer that is not connected does not count. Its name may be a forgotten trial, which would show as behind for ever. Reports do not name the slow consumer either. Both need a list of consumers in each report, and the gauge already holds their names.
