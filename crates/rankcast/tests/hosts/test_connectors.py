@@ -226,6 +226,25 @@ def test_commands_that_await_terminations_hold_up_no_new_one(grid):
     assert min(seconds[-8:]) < max(1, 3 * statistics.median(seconds[:32]))
 
 
+def test_commands_that_await_terminations_cost_no_new_one_after_a_takeover(grid):
+    plant = Plant(grid, "--manual-failover")
+    master, rtu = BareMaster(), BareRtu(plant)
+
+    def confirm(values):
+        for value in values:
+            master.send(value)
+        for _ in values:
+            rtu.answer(rtu.take(), CONFIRMED)
+        assert all(master.answer() == CONFIRMED for _ in values)
+
+    for first in range(0, 9000, 250):
+        confirm(range(first, first + 250))
+    grid.ok("takeover", "standby-1")
+    for value in range(20):
+        confirm([-value])
+        time.sleep(0.25)
+
+
 def test_an_earlier_command_does_not_follow_another_gateways_later_one(grid):
     plant = Plant(grid)
     grid.edit("rate = 2000", "rate = 20")

@@ -45,6 +45,10 @@ const MAX_WAITS: usize = 32_768;
 const MAX_CONSUMERS: usize = 16;
 /// How long the keepers get to return a batch whose addressees a wait needs. Clients allow 1.5 s for a late answer.
 const LOOKUP: Duration = Duration::from_secs(1);
+/// Waits that lack their batches are looked up again after every input, but with a rest for each so many of them. After a
+/// takeover there may be thousands, and the writer must still answer its keepers.
+const LOOKS_AT_ONCE: usize = 128;
+const REST: Duration = Duration::from_millis(1);
 const NOT_WRITER: &str = "this source is not the stream's writer";
 
 /// The log as its writer has committed it.
@@ -73,6 +77,10 @@ struct Term {
     addresses: Addresses,
     /// The waits that have not begun, as their batches' addressees are not known yet. Each has the time when it came.
     pending: Vec<(Ticket, Wait, Time)>,
+    /// So many of the first of those have been looked up in vain, and are not again before this time.
+    resting: (usize, Time),
+    /// Whether an input has come since, which may have brought their batches.
+    is_look_owed: bool,
     waits: Waits,
     /// What queries ask for, each with until when.
     needs: BTreeMap<Need, Time>,
@@ -115,6 +123,8 @@ impl Tally {
                 claims: Claims::default(),
                 addresses,
                 pending,
+                resting: (0, Time(0)),
+                is_look_owed: false,
                 waits,
                 needs,
                 queried,
@@ -187,7 +197,9 @@ impl Term {
         mut look_up: impl FnMut(Seq, &mut Outbox) -> Option<Addressees>,
         out: &mut Outbox,
     ) {
-        for (ticket, wait, came) in std::mem::take(&mut self.pending) {
+        self.is_look_owed = out.now < self.resting.1;
+        let first = if self.is_look_owed { self.resting.0 } else { 0 };
+        for (ticket, wait, came) in self.pending.split_off(first) {
             let told = || wait.sent_to.clone().filter(|_| has_expired(wait.seq));
             let answer = match self.addresses.get(wait.seq).or_else(told).or_else(|| look_up(wait.seq, out)) {
                 Some(to) => match wait.for_batch_to(&to, mesh) {
@@ -204,6 +216,10 @@ impl Term {
                 ))),
             };
             answer.into_iter().for_each(|answer| out.reply(Reply { ticket, answer }));
+        }
+        self.resting.0 = self.pending.len();
+        if !self.is_look_owed {
+            self.resting.1 = out.now + REST * (self.pending.len() / LOOKS_AT_ONCE) as u32;
         }
     }
 
@@ -339,7 +355,8 @@ impl Part for Tally {
 
     fn deadline(&self) -> Option<Time> {
         let term = self.term.iter().flat_map(|term| {
-            [term.review, term.waits.deadline(), term.pending.first().map(|&(.., came)| came + LOOKUP)]
+            let lapse = term.pending.first().map(|&(.., came)| term.resting.1.max(came + LOOKUP));
+            [term.review, term.waits.deadline(), lapse, term.is_look_owed.then_some(term.resting.1)]
         });
         earliest(term.chain([self.forwarder.deadline()]))
     }
