@@ -351,7 +351,9 @@ mod tests {
 
     /// Whether a keeper takes a message from a neighbour, and what else it does.
     fn receive(from: &str, message: Message) -> (bool, Vec<Action>) {
-        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let mut sample = Sample::new().stream("s", &["r"]);
+        sample.draft.streams[0].keep_s = Some(600);
+        let mesh = sample.mesh();
         let [node, from] = ["s-k1", from].map(|name| mesh.node_named(name).unwrap());
         let link = mesh.neighbours(node).iter().find(|far| far.node == from).unwrap().link;
         let (key, held_keys, entropy) = (Sample::key("s-k1"), Vec::new(), Default::default());
