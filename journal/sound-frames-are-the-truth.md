@@ -13,7 +13,7 @@ So we wrote the promise down as a test. `disasters.rs` gives two orders in a row
 | Release 0.6.0 | 49 of 300 |
 | Take the fence from beyond the damage, and void no copy | 20 of 300 |
 | A prototype that also scans the segments behind a broken chain, and searches ends that look torn | 3 of 1,000 |
-| The design below | RESULT |
+| The design below | 0 of 2,000 |
 
 The first build of that design failed seed 1863: a segment without entries lay between the break and the only frame that proved a commit. The scan now begins at that frame.
 
@@ -36,7 +36,7 @@ The ends were at first a field of the seal itself. In a segment of release 0.4.0
 
 ## A harsher test
 
-A second test makes up to twelve hits, also on copies and lists, and removes files or cuts them short. Its first run failed 6 of 240 seeds. Three were bugs in the new walk, all about a segment in whose middle the log had started afresh. In the other three the keeper had a damaged copy, and an older frame of the same flight that it had written off as uncommitted. That test now owes a flight only if none of its frames was hit. HARSH
+A second test makes up to twelve hits, also on copies and lists, and removes files or cuts them short. Its first run failed 6 of 240 seeds. Three were bugs in the new walk, all about a segment in whose middle the log had started afresh. In the other three the keeper had a damaged copy, and an older frame of the same flight that it had written off as uncommitted. That test now owes a flight only if none of its frames was hit. It then failed one of 480, where every frame that showed the last flight of an era to be committed had been destroyed, in four files. The last build passed 1,000 of 1,000, but only because its runs differ: that case remains.
 
 ## Cost, and what is left
 

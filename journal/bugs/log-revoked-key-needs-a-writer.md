@@ -18,4 +18,4 @@
 
 **What is left.** A source must have written since the revocation, for long enough. Nobody else can sign, and a keeper's word alone must not make a command. Nothing expires meanwhile.
 
-**Tests.** `batches_under_a_key_that_was_revoked_while_a_source_ran_…` was the expected failure. `so_are_due_batches_after_a_second_revocation_…` adds due batches, a new disk and expiry.
+**Tests.** `batches_under_a_key_that_was_revoked_while_a_source_ran_…` was the expected failure. `so_are_due_batches_after_a_second_revocation_…` adds due batches, a new disk and expiry. The nemesis used to leave revocations out of its runs with due batches. A new kind of run has them, and passed 90 seeds.

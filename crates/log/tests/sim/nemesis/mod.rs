@@ -320,7 +320,7 @@ impl Nemesis {
     /// Demands one lasting writer, an end to every request, and identical keepers.
     fn converge(&mut self) {
         self.recover();
-        // With no writer, a keeper serves nothing under a revoked key. So such batches get the time to expire.
+        // Keepers need some time to save new signatures for the batches under a revoked key.
         self.wait(if self.world.mesh.additions.past.revoked.is_empty() { 4000 } else { 12_000 });
         let epochs = |world: &World| {
             Vec::from_iter((0..KEEPER).filter_map(|host| Some((host, world.writer(host)?.epoch()?))))
@@ -352,17 +352,21 @@ fn run(seed: u64, failover: Failover) {
     nemesis.converge();
 }
 
-/// A run whose batches are kept beyond the retention time. With an odd seed no disk is lost, and then no batch may be.
 fn run_with_due_batches(seed: u64) {
+    run_keeping(seed, false);
+}
+
+/// A run whose batches are kept beyond the retention time. With an odd seed no disk is lost, and then no batch may be.
+/// If it `revokes` keys, each keeper must end up serving their batches with no writer.
+fn run_keeping(seed: u64, revokes: bool) {
     let mut nemesis = Nemesis::new(seed, Failover::Auto);
     let keeping = Keeping { seconds: Some(3600), ..Keeping::default() };
     nemesis.world.amend(|topology| _ = topology.extensions.keeping.insert(STREAM, keeping));
     nemesis.wait(300);
     nemesis.world.hosts.iter_mut().for_each(|host| host.mesh = nemesis.world.mesh.clone());
     let keeps_disks = seed % 2 == 1;
-    // With no writer, a keeper serves nothing under a revoked key.
     nemesis.faults.retain(|fault| *fault != Fault::Revoke && !(keeps_disks && DESTRUCTIVE.contains(fault)));
-    nemesis.faults.extend(OF_DUE_BATCHES);
+    nemesis.faults.extend(OF_DUE_BATCHES.iter().chain(if revokes { &[Fault::Revoke; 3][..] } else { &[] }));
     nemesis.steps(25);
     nemesis.recover();
     nemesis.wait(8000);
@@ -381,6 +385,11 @@ fn no_promise_breaks_with_due_batches_0() {
 #[test]
 fn no_promise_breaks_with_due_batches_1() {
     run_seeds("15..30", run_with_due_batches);
+}
+
+#[test]
+fn no_promise_breaks_with_due_batches_under_revoked_keys() {
+    run_seeds("30..40", |seed| run_keeping(seed, true));
 }
 
 /// A keeper has jumped to a peer's base, and the disks of both that hold the batches before it are due to be emptied.
