@@ -427,4 +427,4 @@ Testers who wrote none of them read the tests that were changed from 974a9643 to
 
 Both suites used to choose their writer by hand unless a variable said otherwise, while every new deployment fails over by itself. So the default that users get was the one that CI did not run. The grids now get the default, and the variable has gone. A test that is about which source writes, or about having none, asks for manual failover by name.
 
-We expected many tests to flake, as a writer that has no processor for 150 ms is deposed. None did, in a run of each suite with eight and six tests at once on three cores of a machine with a load of over 100. The likely reason is that a stream's home takes it back when a publisher keeps trying there.
+We expected many tests to flake, as a writer that has no processor for 150 ms is deposed. None did, in a run of each suite with eight and six tests at once on three cores of a machine with a load of over 100. Of 133 tests that then ran beside six busy processes on those cores, one failed, [for another reason](giving-up.md#the-rule). They probably hold because a stream's home takes it back when a publisher keeps trying there.

@@ -30,7 +30,8 @@ A step that may lose a stream's acknowledged batches is refused unless `--give-u
 
 `apply` checks a new era with the code of `log restart`. An earlier try at that [was undone](bugs/log-refused-order-stays-signed.md), because it refused a merge whose keepers were beyond a split. Now an era that comes from a merge's other side needs only the flag.
 
-We first judged the risk at one moment. A monitor that had run for two seconds then called a sound log at risk, since a source's word on its keepers had come and their own had not. The command now gives keepers another 2.3 s before it says so.
+We first judged the risk at one moment. A monitor that had run for two seconds then called a sound log at risk, since a source's word on its keepers had come and their own had not. The command now gives keepers another 2.3 s before it says so. Our first form of that wait repeated only the judgement of risk. So an order could pass the refusals while no keeper had spoken, and then be found safe once they had, though it deleted two that could go on committing. An existing test caught that, after several runs had passed. Both now judge the same status.
+A run on starved cores then showed a second false alarm: `log_diverged` is listed for minutes after an order has mended it, and made the next order look at risk. A source's alarm now counts only while no source writes.
 Through a source every order is at risk, because only a monitor hears what each keeper holds.
 
 ## Not sending a lost request again

@@ -266,11 +266,7 @@ impl<'a> Session<'a> {
     }
 
     /// Fails only if `check` still does at the deadline.
-    pub(super) async fn check_status(
-        &mut self,
-        deadline: Instant,
-        check: impl Fn(&Status) -> Result<()>,
-    ) -> Result<()> {
+    async fn check_status(&mut self, deadline: Instant, check: impl Fn(&Status) -> Result<()>) -> Result<()> {
         loop {
             match check(&self.status().await?) {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
@@ -315,7 +311,7 @@ impl<'a> Session<'a> {
         Ok(self.status().await?.nodes)
     }
 
-    async fn status(&mut self) -> Result<Status> {
+    pub(super) async fn status(&mut self) -> Result<Status> {
         serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")
     }
 }

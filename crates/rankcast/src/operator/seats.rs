@@ -31,7 +31,7 @@ pub fn hears(log: &Log, keeper: &String) -> bool {
     log.runs.contains_key(keeper) || log.read_only.contains(keeper)
 }
 
-fn is_live(node: &NodeStatus) -> bool {
+pub fn is_live(node: &NodeStatus) -> bool {
     !node.unheard && node.streams.values().any(|standing| standing.state == State::Live)
 }
 

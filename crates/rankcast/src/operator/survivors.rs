@@ -14,7 +14,7 @@ use super::{
     apply::{POLL_INTERVAL, RECENT},
     giving_up::{self, Loss},
     order::Survey,
-    seats::{check_copies_stay, hears, reports},
+    seats::{check_copies_stay, hears, is_live, reports},
 };
 
 /// What an order may give up, in an operator's words.
@@ -98,7 +98,12 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: Stre
     let furthest = survivors.iter().filter(|(node, _)| newest(node, &name) == kept);
     let lists = Vec::from_iter(furthest.flat_map(|(_, log)| &log.seats));
     let lost_quorum = lists.iter().find(|seats| seats.runs.keys().filter(is_lost).count() >= seats.need);
-    let has_diverged = |(node, _): &(&NodeStatus, _)| node.alarms.iter().any(|kind| kind == "log_diverged");
+    let all = reports(nodes, in_force, stream, RECENT);
+    // An alarm is shown for minutes after an order has mended its cause. One at a source stops the writer until then.
+    let has_writer = all.iter().any(|(node, _)| node.role == Role::Source && is_live(node));
+    let has_diverged = |(node, _): &(&NodeStatus, _)| {
+        node.alarms.iter().any(|kind| kind == "log_diverged") && !(has_writer && node.role == Role::Source)
+    };
     let members = in_force.keepers_and_spares(stream).map(|keeper| in_force.node_name(keeper));
     let unheard =
         Vec::from_iter(members.filter(|keeper| survivors.iter().all(|(node, _)| node.name != *keeper)));
@@ -116,9 +121,7 @@ fn risk(nodes: &[NodeStatus], in_force: &Topology, next: &Topology, stream: Stre
             )
         }
         None if lists.is_empty() => "no keeper that is heard holds the log".into(),
-        None if reports(nodes, in_force, stream, RECENT).iter().any(has_diverged) => {
-            "the keepers' disks have gone back in time".into()
-        }
+        None if all.iter().any(has_diverged) => "the keepers' disks have gone back in time".into(),
         None => {
             ensure!(
                 !expires_all,
@@ -184,7 +187,7 @@ impl Session<'_> {
                 && (order.runs.contains_key(&next.node_name(id))
                     || reach.is_some_and(|log| hears(log, keeper)))
         };
-        self.check_status(Instant::now() + RECENT, |status @ Status { nodes, .. }| {
+        let judge = |status @ Status { nodes, .. }: &Status| {
             if let Some(keeper) = unaccounted(status, &in_force, stream)?.iter().find(|it| !is_awaited(it)) {
                 bail!(
                     "nothing was applied: {keeper} may be running with batches that the restarted log would lack. Go \
@@ -197,7 +200,8 @@ impl Session<'_> {
             for (node, log) in &heard {
                 // A log that still grows is judged by where it ended at first.
                 let then = first.iter().find(|it| it.name == node.name).map(|it| newest(it, &name));
-                let (keeper, held) = (&node.name, then.filter(|&it| it > 0).unwrap_or(Seq::MAX).min(newest(node, &name)));
+                let (keeper, held) =
+                    (&node.name, then.filter(|&it| it > 0).unwrap_or(Seq::MAX).min(newest(node, &name)));
                 if let Some(cause) = &log.unreadable {
                     bail!(
                         "nothing was applied: {keeper} cannot read its disk ({cause}), and may hold batches that the others \
@@ -218,9 +222,17 @@ impl Session<'_> {
                 }
             }
             // What they commit until the order reaches them would be lost.
+            let all = reports(nodes, &in_force, stream, RECENT);
+            // Others may have heard a keeper whose own word has yet to come.
+            let writes = |keeper: &&String| {
+                all.iter().any(|(_, log)| log.runs.contains_key(*keeper))
+                    && !heard
+                        .iter()
+                        .any(|(node, log)| node.name == **keeper && log.disk == Some(DiskStatus::Unseated))
+            };
             for seats in heard.iter().flat_map(|(_, log)| &log.seats) {
-                let writes = |keeper: &&String| heard.iter().any(|(node, log)| node.name == **keeper && log.runs.contains_key(*keeper) && log.disk != Some(DiskStatus::Unseated));
-                let left_out = Vec::from_iter(seats.runs.keys().filter(writes).filter(|it| !is_awaited(it)).cloned());
+                let left_out =
+                    Vec::from_iter(seats.runs.keys().filter(writes).filter(|it| !is_awaited(it)).cloned());
                 ensure!(
                     left_out.len() < seats.need,
                     "nothing was applied: {} can go on committing batches that the restarted log would lack. Keep them \
@@ -228,15 +240,15 @@ impl Session<'_> {
                     left_out.join(", ")
                 );
             }
-            check_copies_stay(status, &in_force, next, stream)
-        })
-        .await?;
-        // Keepers that have just started may have yet to speak.
+            check_copies_stay(status, &in_force, next, stream)?;
+            risk(nodes, &in_force, next, stream)
+        };
+        // Keepers that have just started may have yet to speak. What they say can clear the risk, or be cause to refuse.
         let deadline = Instant::now() + RECENT;
         loop {
-            match risk(&self.nodes().await?, &in_force, next, stream)? {
-                Risk::Some(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                risk => return Ok(risk),
+            match judge(&self.status().await?) {
+                Err(_) | Ok(Risk::Some(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                verdict => return verdict,
             }
         }
     }

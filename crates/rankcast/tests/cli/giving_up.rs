@@ -153,3 +153,18 @@ fn an_order_waits_until_its_only_survivors_unreadable_file_is_moved_aside() {
     let saved = grid.ok("subscribe receiver-1 --from oldest --format lines --count 120");
     assert_eq!(saved.lines().count(), 120);
 }
+
+#[test]
+fn an_alarm_that_an_order_has_answered_puts_the_next_at_no_risk() {
+    let mut grid = Grid::running();
+    grid.publish("a");
+    grid.kill("keeper-1 keeper-2 keeper-3");
+    for keeper in ["keeper-1", "keeper-2", "keeper-3"] {
+        fs::remove_dir_all(grid.path(keeper).join("data")).unwrap();
+    }
+    grid.start("keeper-1 keeper-2 keeper-3");
+    eventually("the alarm", || grid.ok("events monitor").contains("log_diverged"));
+    grid.ok(&format!("{ORDER} --give-up north"));
+    grid.publish("b");
+    assert!(grid.ok(ORDER).contains("no acknowledged batch is given up"));
+}

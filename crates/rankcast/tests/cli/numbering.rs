@@ -63,6 +63,8 @@ fn rename(grid: &Grid, from: &str, to: &str) {
 fn assert_halts_until_ordered(grid: &Grid) {
     eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
     assert!(!grid.run("publish source-1 --id refused --timeout 1s", b"x").status.success());
+    eventually("the monitor to know", || grid.ok("events monitor").contains("log_diverged"));
+    grid.fails("log restart north --yes", "add `--give-up north`");
     grid.ok("log restart north --yes --give-up north --all --wait 50s");
 }
 
