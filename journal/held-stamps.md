@@ -42,7 +42,7 @@ Stamping by the furthest keeper would close that, and put one slow keeper's dela
 | Nonces that a halted log had refused were not drawn again for up to 1 s | The first news from the log after a lapse draws one | with the row above, 2 of 32 for the source and 12 for the keepers |
 | A nonce that had waited through the pause gave a tie as loose as the pause | A late nonce draws the next at once, and a batch that looks stale waits for that | 0 and 0 |
 
-Dropping the late tie instead would hold up every batch when a way has really grown slow.
+Dropping the late tie instead would hold up every batch when a way has really grown slow. [That was built later](bugs/mesh-ages-too-high-after-a-halt.md), and the hold-up is one round trip.
 
 On real processes, with SIGSTOP and a `valid_for` of 0.3 s, one run each: pauses of all keepers for 1.3, 2.6, 4.3 and 7.7 s cost 0, 20, 8 and 0 of 100 before, and none after.
 Pauses of the source cost none in either, since SIGSTOP leaves its clock running.

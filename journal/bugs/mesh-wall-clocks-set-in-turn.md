@@ -22,4 +22,4 @@ I then ignored rises of under a second, and the next tester hid a pause in one. 
 When every wall clock steps forward, each machine has the inputs of a run in which all were paused for that long. In that run, earlier commands are stale. So is one that a running publisher sent
 during the pause, and that the source stamps just after it. So those have no age, though 0.5.0 gave them one: a dropped command is reported, and a stale one that runs is not.
 I thought of letting the writer leap by that half second, so that later stamps clear it. Publishers stamp by readings that are as old, so it would save none of theirs, and one machine's step would then age every earlier command.
-`a_command_is_fresh_just_after_all_wall_clocks_have_stepped` stays an expected failure.
+`commands_are_fresh_from_0_6_s_after_all_wall_clocks_have_stepped` checks what remains.

@@ -10,9 +10,6 @@ pub const DRIFT: u32 = 1000;
 /// Any batch waits this long for a tie: from when a dead source's last one lapses until its keepers answer for it.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 
-/// A batch that looks fresh waits no longer than this for a tighter tie.
-const BRIEF_WAIT: Duration = Duration::from_millis(200);
-
 /// The stream clock on the machine of the writer that keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StreamClock {
@@ -83,15 +80,13 @@ pub struct Ties {
     pub list: Vec<Tie>,
     /// No command waits for a tie past this local time, since the log goes on without giving one.
     pub patience: Time,
-    /// The latest tie came late, so until this local time a batch may wait for a tighter one.
-    pub loose_until: Time,
     /// What ages count on top of them.
     pub slips: Slips,
 }
 
 impl Default for Ties {
     fn default() -> Self {
-        Self { list: Vec::new(), patience: Time::NEVER, loose_until: Time(0), slips: Slips::default() }
+        Self { list: Vec::new(), patience: Time::NEVER, slips: Slips::default() }
     }
 }
 
@@ -121,13 +116,7 @@ impl Ties {
         waiting: &mut Option<Time>,
         now: Time,
     ) -> Result<Option<Duration>, Time> {
-        let needs_tighter = |age| {
-            let (valid, wait) = (batch.valid_for().unwrap_or(Duration::MAX), self.loose_until.since(now));
-            let has_no_other = self.list.iter().filter(|tie| now < tie.lapses).count() == 1;
-            age > valid || has_no_other && wait <= BRIEF_WAIT && age + wait <= valid
-        };
         match self.age(batch.header().epoch, batch.header().accepted, now) {
-            Age::AtMost(age) if now < self.loose_until && needs_tighter(age) => Err(self.loose_until),
             Age::AtMost(age) => {
                 *waiting = None;
                 Ok(Some(age))

@@ -17,6 +17,12 @@ pub(crate) const MAX_SHIFT: Duration = Duration::from_millis(100);
 /// How long this node's ties last. No tie could be current on a way whose round trip takes all of [`TIE_LIFE`],
 /// so it is longer there.
 pub(crate) fn tie_life(routes: &Routes) -> Duration {
+    // A quarter more, for queues.
+    TIE_LIFE.max(RENEWAL + MAX_SHIFT + declared_round_trip(routes) * 5 / 4)
+}
+
+/// What a nonce takes by the topology: to the furthest source, on to most of its keepers, and back.
+pub(crate) fn declared_round_trip(routes: &Routes) -> Duration {
     let sources = routes.declared().map_or(&[][..], |stream| &stream.sources);
     let ways = routes.mesh.search([routes.node], None, |node, delay: Duration, far| {
         let is_open = matches!(far.role, Role::Relay | Role::Source);
@@ -26,9 +32,7 @@ pub(crate) fn tie_life(routes: &Routes) -> Duration {
         let keepers = keepers_delays(source, routes);
         Some(ways.to(source)?.cost + keepers.get(keepers.len() / 2).copied().unwrap_or_default())
     };
-    let furthest = sources.iter().filter_map(through).max().unwrap_or_default();
-    // A quarter more than the round trip to a source and on to most of its keepers, for queues.
-    TIE_LIFE.max(RENEWAL + MAX_SHIFT + 2 * furthest * 5 / 4)
+    2 * sources.iter().filter_map(through).max().unwrap_or_default()
 }
 
 /// The declared delays from `signer` to each of the stream's keepers that it has a link to, shortest first.

@@ -49,6 +49,8 @@ pub(super) struct Nonces {
     sources_wall: Option<u64>,
     /// How long the latest answer took.
     took: Option<Duration>,
+    /// How long one should take by the topology, which stands in for that at first.
+    pub declared: Duration,
     /// On metered links: how long an answer serves while no batch needs a tie, when the last has, and until when one may.
     pub rest: Duration,
     rests_until: Time,
@@ -71,6 +73,7 @@ impl Nonces {
             sought_until,
             sources_wall,
             took,
+            declared: Duration::ZERO,
             rest,
             rests_until,
             needed_until,
@@ -114,20 +117,19 @@ impl Nonces {
         Some(nonce)
     }
 
-    /// The latest of the nonces that a head answers. If it was late another is due at once, and comes with when that
-    /// will have been answered.
+    /// The latest of the nonces that a head answers. It comes with whether it was late, and then another is due at once.
     pub fn answered(
         &mut self,
         head: &Head,
         nonces: &[Nonce],
         is_read: bool,
         now: Time,
-    ) -> Option<(Drawn, Option<Time>)> {
+    ) -> Option<(Drawn, bool)> {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
         let took = now.since(drawn.at);
         // The first answer may have waited for the log to go on, which matters if the stream `is_read`.
-        let last = self.took.or((is_read || drawn.number > 0).then_some(Duration::ZERO));
-        let usual = last.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
+        let last = self.took.or((is_read || drawn.number > 0).then_some(self.declared));
+        let is_late = last.is_some_and(|last| took > 2 * last + LATE);
         if drawn.number + 1 == self.drawn {
             // To the start of a second, about a second later.
             let wait = match (head.clock, drawn.wall) {
@@ -138,12 +140,12 @@ impl Nonces {
                 }
             };
             self.next_tie = drawn.at + wait.min(RENEWAL + MAX_SHIFT);
-            self.is_routine = usual.is_none() && took < BEAT / 2 && self.rest.is_zero();
+            self.is_routine = !is_late && took < BEAT / 2 && self.rest.is_zero();
         }
         self.took = Some(took);
-        self.rests_until = if usual.is_some() { now } else { drawn.at + self.rest };
-        self.next_tie = if usual.is_some() { now } else { self.next_tie };
-        Some((drawn, usual.map(|usual| now + usual)))
+        self.rests_until = if is_late { now } else { drawn.at + self.rest };
+        self.next_tie = if is_late { now } else { self.next_tie };
+        Some((drawn, is_late))
     }
 
     /// The source has signed a heartbeat. Its serial is nearly always its wall clock.

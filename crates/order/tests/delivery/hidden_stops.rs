@@ -70,14 +70,14 @@ fn a_stop_of_every_clock_that_spans_a_batchs_life_is_left_out_of_its_age() {
     }
 }
 
-/// The receiver stops, and wakes to `trouble`. Returns what a batch that waits for its reader is taken for 2 s later.
-fn waiting_after(stop: Duration, trouble: impl FnOnce(&mut World)) -> (Age, Duration) {
+/// The receiver stops, and wakes to `trouble`. Returns what a batch that waits for its reader is taken for `later`.
+fn waiting_after(stop: Duration, later: Duration, trouble: impl FnOnce(&mut World)) -> (Age, Duration) {
     let mut world = World::new(&chain(), 1);
     let x = world.subscribe("x", Start::At(1));
     world.load(50, 100, secs(3));
     world.stop("x", stop);
     trouble(&mut world);
-    world.run(stop + secs(2));
+    world.run(stop + later);
     world.age_at_hand_over(x, 1)
 }
 
@@ -85,14 +85,22 @@ fn waiting_after(stop: Duration, trouble: impl FnOnce(&mut World)) -> (Age, Dura
 fn a_batch_that_waits_ages_by_a_stop_of_the_receiver_that_a_relay_hides_behind_a_delay() {
     for delay in [Duration::ZERO, ms(400)] {
         let delays = |world: &mut World| _ = world.liars.insert(world.id("b"), Liar::Delays(delay));
-        let (Age::AtMost(age), truth) = waiting_after(ms(400), delays) else { panic!("it has no age") };
-        assert!(age >= truth.mul_f64(0.9995), "{age:?} for {truth:?}");
+        for later in (2000..4000).step_by(50).map(ms) {
+            match waiting_after(ms(400), later, delays) {
+                (Age::AtMost(age), truth) => assert!(age >= truth.mul_f64(0.9995), "{age:?} for {truth:?}"),
+                // The first slow answer counts as lost, so the batch waits for the second.
+                (age, _) => assert!(
+                    age == Age::Awaited && !delay.is_zero() && later < secs(3),
+                    "{age:?} at {later:?}"
+                ),
+            }
+        }
     }
 }
 
 #[test]
 fn a_batch_that_waits_has_no_age_while_its_receiver_is_cut_off_after_a_stop() {
-    assert_eq!(waiting_after(secs(2), |world| world.set_cut("b--x", true)).0, Age::Awaited);
+    assert_eq!(waiting_after(secs(2), secs(2), |world| world.set_cut("b--x", true)).0, Age::Awaited);
 }
 
 #[test]
