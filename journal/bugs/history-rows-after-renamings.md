@@ -17,5 +17,11 @@
 
 **After restarts of all the log's nodes** the row stayed, which was an expected failure. From format 6, once any receiver has been removed or renamed, each header carries its source's version, in about 12 B. `a_receiver_that_was_removed_while_the_monitor_was_away_…` now passes.
 
-**Still open.** At format 5 the row stays, which is the expected failure now. It may after a change of `takes` too, if no receiver has ever been removed.
-It also stays at any format if the monitor has missed a further version, as a tester (a model) of the fix showed on real processes. The monitor dates the removal by the version that it returns to. That is an expected failure too. A topology could record the version of each removal, which has not been tried.
+**What that left.** The row stayed after a change of `takes`, if no receiver had ever been removed. It also stayed if the monitor had missed a further version, as it dates a removal by the version that it returns to.
+
+**Fix.** Every header carries its version, so keepers no longer guess one from their own wall clocks. A former receiver's row says `maybe` if the monitor never held the batch's version. Leaving the row out could hide a true miss.
+A topology could instead record the version of each removal and of each change of `takes`. I did not build that: it grows with every change, and a fork has two such records.
+
+**Cost.** About 12 B in each header. Nodes of 0.6.0 already read them.
+
+**Tests.** `a_removed_receivers_row_says_maybe_only_…` and `a_receiver_that_gave_up_a_stream_…`, in `sim/tests/mesh/history.rs`.

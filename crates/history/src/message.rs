@@ -174,7 +174,7 @@ pub struct Commit {
     pub wall: u64,
     /// In order.
     pub batches: Vec<Entry>,
-    /// The answering node's topology version then, if it knows. Release 0.5.0 sends none.
+    /// The topology version that the source signed them under. Earlier releases may not know it.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub version: Option<u64>,
 }

@@ -1,6 +1,9 @@
 //! Who took which stream when a batch was sent. Today's topology does not say that of a receiver that has since left.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rankcast_topology::{NodeId, StreamId};
 
@@ -17,6 +20,8 @@ pub(crate) struct Roster {
     /// Those of the last opening, each with the first that said the same of it.
     present: BTreeMap<NodeId, (Takes, Place)>,
     former: Vec<Former>,
+    /// The topology versions that the monitor has held.
+    versions: BTreeSet<u64>,
     /// Each stream, and when the monitor learnt of its deletion, in Unix microseconds.
     streams: BTreeMap<StreamId, Option<u64>>,
 }
@@ -33,6 +38,7 @@ struct Former {
 impl Roster {
     /// Takes each opening in turn, with the place after it.
     pub fn open(&mut self, opening: &Opening, place: Place) {
+        self.versions.insert(opening.version);
         let former = |node, takes, first| Former {
             node,
             takes,
@@ -55,16 +61,20 @@ impl Roster {
         }
     }
 
-    /// The former receivers of batches that were recorded at `place`, which may be long after their commit.
-    pub fn former(&self, stream: StreamId, commit: &Commit, place: Place) -> impl Iterator<Item = NodeId> {
-        let took = move |it: &&Former| {
-            let is_earlier = match commit.version {
-                Some(version) => version < it.until.1,
-                None => place < it.places.end || commit.wall < it.until.0,
+    /// The former receivers of batches that were recorded at `place`, which may be long after their commit. Each comes with whether
+    /// it certainly took them. It may have left before a version that the monitor never held, and to leave it out could hide a miss.
+    pub fn former(&self, stream: StreamId, commit: &Commit, place: Place) -> BTreeMap<NodeId, bool> {
+        let mut former = BTreeMap::new();
+        for it in self.former.iter().filter(|it| it.places.start <= place && includes(&it.takes, stream)) {
+            let (may_have, has) = match commit.version {
+                Some(version) => (version < it.until.1, self.versions.contains(&version)),
+                None => (place < it.places.end || commit.wall < it.until.0, place < it.places.end),
             };
-            it.places.start <= place && is_earlier && includes(&it.takes, stream)
-        };
-        self.former.iter().filter(took).map(|it| it.node)
+            if may_have {
+                *former.entry(it.node).or_default() |= has;
+            }
+        }
+        former
     }
 
     /// The deleted streams that may still have committed batches at `wall`.

@@ -70,6 +70,8 @@ pub struct Had {
     pub receiver: String,
     /// Whether the batch was for it.
     pub is_addressee: bool,
+    /// It has left, perhaps before the batch was sent. Then it was no addressee after all.
+    pub maybe_left: bool,
     /// By when it had the batch, in Unix microseconds, if it has said so.
     pub wall: Option<u64>,
     /// See [`Mark::maybe_earlier`](crate::message::Mark::maybe_earlier).
@@ -266,7 +268,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         }
         let times = self.times(&numbers)?;
         for (stream, commit, new, place) in round {
-            let former = BTreeSet::from_iter(self.roster.former(stream, &commit, place));
+            let former = self.roster.former(stream, &commit, place);
             let mut publisher = String::new();
             for (seq, entry) in (commit.first..Seq::MAX).zip(commit.batches) {
                 publisher = entry.publisher.unwrap_or(publisher);
@@ -296,7 +298,7 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
         &self,
         (stream, seq): (StreamId, Seq),
         to: &Addressees,
-        former: &BTreeSet<NodeId>,
+        former: &BTreeMap<NodeId, bool>,
         times: &Times,
     ) -> Vec<Had> {
         let listed = to.receivers(self.topology).unwrap_or_default();
@@ -308,17 +310,22 @@ impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
                 .and_then(|badge| self.bearers.get(&badge))
                 .map_or(node, |&id| id)
         };
+        let shows = |&node: &NodeId| time(node).is_some() || self.topology.carries(node, stream);
         let row = |node| Had {
             receiver: self.node_name(node),
             is_addressee: to.is_everyone()
                 || listed.contains(&present(node))
                 || to.include(present(node), self.topology) != Some(false),
+            maybe_left: !shows(&node) && !listed.contains(&node) && former.get(&node) == Some(&false),
             wall: time(node).map(|(ms, _)| ms.saturating_mul(1000)),
             maybe_earlier: time(node).is_some_and(|(_, maybe_earlier)| maybe_earlier),
         };
-        let shows = |&node: &NodeId| time(node).is_some() || self.topology.carries(node, stream);
         let mut nodes = Vec::from_iter(times.keys().copied().filter(shows));
-        nodes.extend(listed.union(former).copied().filter(|node| !shows(node)));
+        nodes.extend(
+            BTreeSet::from_iter(listed.iter().chain(former.keys()).copied())
+                .into_iter()
+                .filter(|node| !shows(node)),
+        );
         // It has one row, with its first time.
         if nodes.iter().any(|node| !self.topology.nodes.contains_key(node)) {
             let (mut best, mut seen) = (nodes.clone(), BTreeSet::new());

@@ -6,14 +6,15 @@ use tokio::sync::Mutex;
 
 use crate::wait::{Closable, Wait};
 
-type Record = (String, u64, String, u64, u32, Vec<u8>, String, u64, Vec<(String, bool, Option<u64>, bool)>);
+type Receiver = (String, bool, Option<u64>, bool, bool);
+type Record = (String, u64, String, u64, u32, Vec<u8>, String, u64, Vec<Receiver>);
 type Reach = (Option<u64>, Vec<(String, u64, u64)>, bool, Vec<(String, u64)>);
 
 pub(crate) fn record(it: BatchRecord) -> Record {
     let receivers = it
         .receivers
         .into_iter()
-        .map(|it| (it.name, it.addressed, it.received_us, it.maybe_earlier))
+        .map(|it| (it.name, it.addressed, it.received_us, it.maybe_earlier, it.maybe_left))
         .collect();
     (
         it.stream,

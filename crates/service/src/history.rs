@@ -176,9 +176,10 @@ fn segments(node: &Handle) -> io::Result<Vec<File>> {
 fn write(
     Record { stream, seq, publisher, request, bytes, hash, source, committed, receivers }: Record,
 ) -> proto::BatchRecord {
-    let receiver = |Had { receiver, is_addressee, wall, maybe_earlier }| batch_record::Receiver {
+    let receiver = |Had { receiver, is_addressee, maybe_left, wall, maybe_earlier }| batch_record::Receiver {
         name: receiver,
         addressed: is_addressee,
+        maybe_left,
         received_us: wall,
         maybe_earlier,
     };

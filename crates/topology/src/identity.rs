@@ -78,11 +78,6 @@ impl Topology {
         Some(self.extensions.identities.badges.get(&id).copied().unwrap_or(Badge::of(node.key.0)))
     }
 
-    /// Whether a receiver has ever been removed or renamed.
-    pub fn has_former_receivers(&self) -> bool {
-        !self.extensions.identities.former.is_empty()
-    }
-
     /// Its receivers, by their badges.
     pub fn bearers(&self) -> BTreeMap<Badge, NodeId> {
         self.nodes.keys().filter_map(|&id| Some((self.badge(id)?, id))).collect()

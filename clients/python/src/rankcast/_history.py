@@ -7,7 +7,7 @@ from typing import TypeAlias
 from . import _native
 from ._waiting import wait
 
-RawReceiver: TypeAlias = tuple[str, bool, int | None, bool]
+RawReceiver: TypeAlias = tuple[str, bool, int | None, bool, bool]
 RawRecord: TypeAlias = tuple[str, int, str, int, int, bytes, str, int, list[RawReceiver]]
 RawReach: TypeAlias = tuple[int | None, list[tuple[str, int, int]], bool, list[tuple[str, int]]]
 
@@ -29,6 +29,8 @@ class BatchRecord:
     addressees: frozenset[str]
     maybe_earlier: frozenset[str] = frozenset()
     """The receivers that may also have had the batch before a restart, and lost that time."""
+    maybe_left: frozenset[str] = frozenset()
+    """The receivers that may have left the stream before the batch was sent, while the monitor was away."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,10 +63,11 @@ class Audit:
 
 
 def to_record(raw: RawRecord) -> BatchRecord:
-    received = {name: _seconds(micros) for name, _, micros, _ in raw[8]}
-    addressees = frozenset(name for name, is_for, _, _ in raw[8] if is_for)
-    doubtful = frozenset(name for name, _, _, maybe_earlier in raw[8] if maybe_earlier)
-    return BatchRecord(*raw[:7], raw[7] / 1e6, received, addressees, doubtful)
+    received = {name: _seconds(micros) for name, _, micros, _, _ in raw[8]}
+    addressees = frozenset(name for name, is_for, _, _, _ in raw[8] if is_for)
+    doubtful = frozenset(name for name, _, _, maybe_earlier, _ in raw[8] if maybe_earlier)
+    left = frozenset(name for name, _, _, _, maybe_left in raw[8] if maybe_left)
+    return BatchRecord(*raw[:7], raw[7] / 1e6, received, addressees, doubtful, left)
 
 
 def to_reach(raw: RawReach) -> Reach:

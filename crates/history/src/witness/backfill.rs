@@ -1,9 +1,6 @@
 //! A keeper's answers, for batches whose source has died or forgotten them.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
+use std::{collections::VecDeque, ops::Range};
 
 use rangemap::RangeSet;
 use rankcast_topology::{NodeId, StreamId, Topology};
@@ -32,8 +29,6 @@ pub struct Backfill {
     /// The first number of the read that is under way.
     reading: Option<Seq>,
     reads: Budget,
-    /// The topology versions that this run has taken up, by the wall clock then.
-    versions: BTreeMap<u64, u64>,
 }
 
 /// A stretch of the log that is being read.
@@ -49,18 +44,11 @@ struct Scan {
 impl Backfill {
     /// A keeper's for one stream.
     pub fn new(topology: &Topology, stream: StreamId) -> Self {
-        Self {
-            stream,
-            scans: VecDeque::new(),
-            reading: None,
-            reads: budget(topology, stream),
-            versions: BTreeMap::new(),
-        }
+        Self { stream, scans: VecDeque::new(), reading: None, reads: budget(topology, stream) }
     }
 
     /// Moves to a newer topology.
-    pub fn set_mesh(&mut self, topology: &Topology, wall: u64) {
-        self.versions.insert(wall, topology.version);
+    pub fn set_mesh(&mut self, topology: &Topology) {
         self.reads = budget(topology, self.stream);
     }
 
@@ -118,12 +106,7 @@ impl Backfill {
         for (flight, source) in flights.iter().zip(sources) {
             if flight.header().seqs().contains(&scan.read.end) {
                 let wall = flight.header().wall;
-                scan.commits.push(
-                    flight,
-                    source,
-                    wall,
-                    flight.header().version.or(self.versions.range(..wall).next_back().map(|it| *it.1)),
-                );
+                scan.commits.push(flight, source, wall);
                 scan.read.end = flight.header().seqs().end;
             }
         }

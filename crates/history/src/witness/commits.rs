@@ -22,8 +22,9 @@ pub struct Commits {
 }
 
 impl Commits {
-    /// Notes a flight, with the source that committed it, and its wall clock and topology version then.
-    pub fn push(&mut self, flight: &Flight, source: NodeId, wall: u64, version: Option<u64>) {
+    /// Notes a flight, with the source that committed it, and its wall clock then.
+    pub fn push(&mut self, flight: &Flight, source: NodeId, wall: u64) {
+        let version = flight.header().version;
         let batches = Vec::from_iter(flight.generations().flat_map(|generation| {
             let own_hash =
                 matches!(generation.info().content, Content::Batch(_)).then_some(generation.info().hash);

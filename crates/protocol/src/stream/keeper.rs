@@ -68,7 +68,7 @@ impl Machine for Keeper {
                 self.order.set_key(*key);
             }
             Input::Topology(mesh) => {
-                self.backfill.set_mesh(&mesh, io.wall);
+                self.backfill.set_mesh(&mesh);
                 self.log.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
             }

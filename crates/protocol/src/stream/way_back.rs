@@ -114,7 +114,7 @@ impl Host for Source {
         for flight in self.commits.drain(..) {
             tally.committed(&flight, out.now);
             if desk.is_watched() {
-                commits.push(&flight, flight.header().signer, out.wall, Some(self.me.mesh.version));
+                commits.push(&flight, flight.header().signer, out.wall);
             }
         }
         let has_expired = |seq| {

@@ -151,7 +151,11 @@ fn write_rows(record: &BatchRecord, table: &mut csv::Writer<impl Write>) -> csv:
         let received = it.received_us.map(time).unwrap_or_default();
         table.write_record(batch.iter().chain(&[
             &*as_text(&it.name),
-            if it.addressed { "yes" } else { "no" },
+            match (it.addressed, it.maybe_left) {
+                (true, true) => "maybe",
+                (true, false) => "yes",
+                (false, _) => "no",
+            },
             &received,
             if it.maybe_earlier { "yes" } else { "no" },
         ]))

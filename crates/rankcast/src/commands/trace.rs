@@ -49,9 +49,10 @@ pub fn run(Args { monitor, batch: (stream, seq), json }: Args) -> Result<()> {
         let when = receiver.received_us.map_or("not received, as far as the monitor has heard".into(), time);
         writeln!(
             out,
-            "  {:width$}  {when}{}{}",
+            "  {:width$}  {when}{}{}{}",
             receiver.name,
             if receiver.maybe_earlier { ", and perhaps before it restarted" } else { "" },
+            if receiver.maybe_left { ", and it may have left before the batch was sent" } else { "" },
             if receiver.addressed { "" } else { " (passes it)" }
         )?;
     }
@@ -70,6 +71,7 @@ pub fn to_json(record: &BatchRecord) -> Value {
         json!({
             "receiver": it.name,
             "addressed": it.addressed,
+            "maybe_left": it.maybe_left,
             "received": it.received_us.map(time),
             "maybe_earlier": it.maybe_earlier,
         })

@@ -275,22 +275,61 @@ fn a_receiver_that_was_removed_while_the_monitor_was_away_has_no_row_for_later_b
 }
 
 #[test]
-#[should_panic(expected = "known bug: the monitor dates a removal by the version that it returns to")]
-fn a_removed_receiver_has_no_row_for_later_batches_though_the_monitor_has_missed_two_versions() {
-    let mut rig = Rig::new(&two_paths().receiver("y", &["c"]));
-    rig.world.kill(rig.id("y"));
-    rig.world.kill(rig.id("m"));
-    for _ in 0..2 {
-        rig.mesh = two_paths().after(&rig.mesh);
-        rig.apply("b", &rig.mesh.clone());
+fn a_removed_receivers_row_says_maybe_only_for_a_version_that_the_monitor_never_held() {
+    // It leaves in the first of two versions or in the second, which look the same to the monitor.
+    for leaves_in in 0..2 {
+        let with_y = two_paths().receiver("y", &["c"]);
+        let mut rig = Rig::new(&with_y);
+        rig.world.kill(rig.id("y"));
         rig.wait(3000);
+        rig.world.kill(rig.id("m"));
         rig.offer();
+        for version in 0..2 {
+            rig.wait(1000);
+            rig.mesh =
+                if version < leaves_in { with_y.after(&rig.mesh) } else { two_paths().after(&rig.mesh) };
+            rig.apply("b", &rig.mesh.clone());
+            rig.wait(3000);
+            rig.offer();
+        }
         rig.wait(1000);
+        rig.world.start(rig.id("m"));
+        rig.wait(10_000);
+        let maybe_left =
+            |it: &Record, name| it.receivers.iter().find(|it| it.receiver == name).map(|it| it.maybe_left);
+        let rows =
+            Vec::from_iter(records(&mut rig).iter().map(|it| [maybe_left(it, "x"), maybe_left(it, "y")]));
+        assert_eq!(rows, [[Some(false); 2], [Some(false), Some(true)], [Some(false), None]]);
+    }
+}
+
+#[test]
+fn a_receiver_that_gave_up_a_stream_while_the_monitor_was_away_has_no_row_though_the_log_has_restarted() {
+    let sample = |takes: &str| {
+        let mut sample = two_paths().stream("t", &["c"]).receiver("y", &["c"]);
+        sample
+            .draft
+            .nodes
+            .iter_mut()
+            .filter(|it| it.name == "y")
+            .for_each(|it| it.takes = Some(vec![takes.into()]));
+        sample
+    };
+    let mut rig = Rig::new(&sample("s"));
+    rig.wait(3000);
+    rig.world.kill(rig.id("m"));
+    rig.mesh = sample("t").after(&rig.mesh);
+    rig.apply("b", &rig.mesh.clone());
+    rig.wait(3000);
+    rig.offer();
+    for name in ["s-k1", "s-k2", "s-k3", "s"] {
+        rig.wait(5000);
+        rig.world.kill(rig.id(name));
+        rig.world.start(rig.id(name));
     }
     rig.world.start(rig.id("m"));
     rig.wait(10_000);
-    let has_row = records(&mut rig)[0].receivers.iter().any(|it| it.receiver == "y");
-    assert!(!has_row, "known bug: the monitor dates a removal by the version that it returns to");
+    assert!(records(&mut rig)[0].receivers.iter().all(|it| it.receiver != "y"));
 }
 
 #[test]

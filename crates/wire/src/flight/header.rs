@@ -37,8 +37,7 @@ pub struct FlightHeader {
     pub generations: Vec<GenerationInfo>,
     /// A header that was signed before topology format 4 ends without it.
     pub lineage: Option<Lineage>,
-    /// The source's topology version, if that [has former receivers](Topology::has_former_receivers). It tells the history
-    /// that these batches were not for those.
+    /// The source's topology version, which tells the history whom these batches were for. Earlier releases may leave it out.
     pub version: Option<u64>,
 }
 
