@@ -222,13 +222,8 @@ mod tests {
 
     #[test]
     fn messages_wait_their_turn_and_frames_cannot_crowd_them_out() {
-        let message = |link, byte| Message {
-            carriage: Default::default(),
-            link: LinkId(link),
-            lane: Lane::Mesh,
-            topic: Topic::Gossip,
-            bytes: vec![byte; 1_000].into(),
-        };
+        let message =
+            |link, byte| Message::heard(LinkId(link), Lane::Mesh, Topic::Gossip, vec![byte; 1_000].into());
         let mut backlog = Backlog::new(1, 3_000);
         assert!(backlog.offer(run(0, 1)).is_ok() && backlog.offer(run(0, 2)).is_err());
         let taken =

@@ -83,7 +83,7 @@ impl<O: Clone> Worker<O> {
         out.io.overloaded_until = self.load.overloaded_until();
         if let Input::Link { link, .. } = input {
             out.io.gauges.remove(&link);
-            out.io.gauges.extend(self.ports.gauge(link).map(|gauge| (link, gauge)));
+            out.io.gauges.extend(self.ports.gauge(link, lane).map(|gauge| (link, gauge.clone() as _)));
         }
         let mut next = Some(input);
         while let Some(input) = next {
@@ -122,8 +122,13 @@ impl<O: Clone> Worker<O> {
                     Action::Message { link, .. } if !self.ports.is_up(link) && lane != Lane::Mesh => {
                         host.count(Counter::MessagesDropped, 1);
                     }
-                    Action::Message { link, lane, topic, bytes, carriage, .. } => {
-                        let (len, message) = (bytes.len(), Message { link, lane, topic, bytes, carriage });
+                    Action::Message { link, lane: to, topic, bytes, carriage, priority } => {
+                        let len = bytes.len();
+                        let ticket = self
+                            .ports
+                            .gauge(link, lane)
+                            .map_or(priority.into(), |it| it.ticket(priority, len));
+                        let message = Message { link, lane: to, topic, bytes, carriage, ticket };
                         host.spend(Work::Output, 1, len);
                         let Some(message) = self.ports.trail(message, out.io.now) else { continue };
                         if self.index == 0 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rankcast_link::{Gate, Session};
+use rankcast_link::{Gate, Session, Ticket};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, Role, SecretKey};
 use rankcast_wire::{Carriage, Lane, Time, Topic, disk, flow::Priority};
@@ -56,6 +56,14 @@ pub struct Message {
     pub(crate) bytes: Bytes,
     /// How it is to be sent.
     pub(crate) carriage: Carriage,
+    pub(crate) ticket: Ticket,
+}
+
+impl Message {
+    /// One that has come from a neighbour.
+    pub(crate) fn heard(link: LinkId, lane: Lane, topic: Topic, bytes: Bytes) -> Self {
+        Self { link, lane, topic, bytes, carriage: Carriage::Reliable, ticket: Priority::of(topic).into() }
+    }
 }
 
 /// All that a worker needs to use a link.

@@ -8,12 +8,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_link::{Channel, MAX_BATCH_BYTES, Throttle};
+use rankcast_link::{Channel, LaneGauge, MAX_BATCH_BYTES, Throttle};
 use rankcast_topology::{LinkId, StreamId};
-use rankcast_wire::{
-    Counter, Lane, Time, Topic, earliest,
-    flow::{Gauge, Priority},
-};
+use rankcast_wire::{Counter, Lane, Time, Topic, earliest, flow::Priority};
 
 use crate::{Class, Host, LinkMail, Mail, Message, Route, Run, Work, mail::Up};
 
@@ -38,6 +35,7 @@ pub(crate) struct Ports<O> {
 struct Port<O> {
     link: Up<O>,
     channel: Channel,
+    gauges: BTreeMap<Lane, Arc<LaneGauge>>,
     /// For the streams that the neighbour has granted credit for.
     throttles: BTreeMap<StreamId, Throttle>,
     /// The messages that wait behind those, each with when it came.
@@ -72,6 +70,7 @@ impl<O> Ports<O> {
                 own_drops: link.gate.excusable(),
                 link,
                 channel,
+                gauges: BTreeMap::new(),
                 throttles: BTreeMap::new(),
                 trailing: Vec::new(),
                 waiting: VecDeque::new(),
@@ -95,9 +94,14 @@ impl<O> Ports<O> {
         (!self.up.get(&link)?.link.session.has_ended()).then_some(link)
     }
 
-    /// What lanes can read of a link, if it is up.
-    pub fn gauge(&self, link: LinkId) -> Option<Arc<dyn Gauge>> {
-        Some(self.up.get(&link)?.link.gate.clone())
+    /// What a lane can read of a link, if it is up.
+    pub fn gauge(&mut self, link: LinkId, lane: Lane) -> Option<&Arc<LaneGauge>> {
+        let Port { gauges, link, .. } = &mut **self.up.get_mut(&link)?;
+        Some(gauges.entry(lane).or_insert_with(|| LaneGauge::new(link.gate.clone(), lane)))
+    }
+
+    pub fn note_arrival(&self, link: LinkId, reached: Time, read: &[u8], segment: usize) {
+        self.up.get(&link).inspect(|port| port.link.gate.note_arrival(reached, read, segment));
     }
 
     pub fn links(&self) -> Vec<LinkId> {

@@ -61,6 +61,7 @@ impl<O: Clone> Worker<O> {
             if let (Some(link), Kind::Frames(lane)) = (link, kind)
                 && self.runs(lane)
             {
+                self.ports.note_arrival(link, reached, &read.bytes, segment);
                 self.queue(Run::new(link, kind, read, segment, reached), host);
                 continue;
             }

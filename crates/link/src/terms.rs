@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use rankcast_topology::{
-    DeploymentId, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology, is_stand_in,
+    DeploymentId, Format, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology, is_stand_in,
 };
 
 use crate::Cipher;
@@ -44,6 +44,8 @@ pub struct Terms {
     pub to_receiver: bool,
     /// Whether its bytes are paid for.
     pub metered: bool,
+    /// Whether pulses may say what the neighbour needs to measure its rate, as they do from format 7.
+    pub measures: bool,
     /// The declared round trip.
     pub round_trip: Duration,
     /// The declared loss, in thousandths.
@@ -88,6 +90,7 @@ impl Terms {
             peer: topology.key(far.node)?,
             ciphers: Cipher::offered(),
             dials: is_stand_in(near.address) || !is_stand_in(far.address) && node < far.node,
+            measures: topology.format >= Format::Seven,
             metered: topology.is_metered(id),
             at_source: topology.nodes.get(&node).is_some_and(|node| node.role == Role::Source),
             carries_log: [near, far].into_iter().all(|end| {
@@ -117,9 +120,14 @@ impl Terms {
         (self.max_datagram - if is_stand_in(self.near) { crate::caller::LABEL_BYTES } else { 0 }) as u16
     }
 
-    /// The cap in bytes a second.
-    pub(crate) fn rate(&self) -> Option<f64> {
-        self.capacity.map(|bits| bits.max(1) as f64 / 8.0)
+    /// The cap in bytes a second, which is infinite if there is none.
+    pub(crate) fn rate(&self) -> f64 {
+        self.capacity.map_or(f64::INFINITY, |bits| bits.max(1) as f64 / 8.0)
+    }
+
+    /// The declared share of loss.
+    pub(crate) fn loss(&self) -> f64 {
+        f64::from(self.loss_permille) / 1e3
     }
 
     /// How long an IP packet of so many bytes takes to send: at this end, and at the neighbour's.

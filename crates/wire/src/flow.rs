@@ -15,11 +15,11 @@ pub const URGE: Duration = Duration::from_secs(1);
 /// How much a neighbour needs some bytes, the most urgent first. A link sends by this, and by nothing that they hold (F2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
-    /// What steers the rest: plans, heartbeats, requests, gossip and the log.
+    /// What steers the rest: plans, heartbeats, requests and gossip.
     Control,
     /// What fills the holes of readers that are current.
     Current,
-    /// The live feed.
+    /// The live feed, and the log.
     Feed,
     /// What readers that are behind lack, and other bulk that can wait.
     Backlog,
@@ -29,7 +29,8 @@ impl Priority {
     /// The priority of a message whose sender names none.
     pub fn of(topic: Topic) -> Self {
         match topic {
-            Topic::Repair | Topic::History => Self::Backlog,
+            Topic::Log => Self::Feed,
+            Topic::Evidence | Topic::Repair | Topic::History => Self::Backlog,
             _ => Self::Control,
         }
     }

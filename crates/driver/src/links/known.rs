@@ -98,8 +98,16 @@ impl Plan {
         let ends = |terms: &Terms| (terms.near, terms.far, terms.peer, terms.dials);
         let (&to, terms) = self.wanted.iter().find(|(_, terms)| ends(terms) == ends(open))?;
         link.gate().set_sparse(terms.sparse);
-        let unchanged =
-            || *terms == Terms { former_ids: terms.former_ids.clone(), sparse: terms.sparse, ..open.clone() };
+        link.gate().set_measures(terms.measures);
+        let unchanged = || {
+            *terms
+                == Terms {
+                    former_ids: terms.former_ids.clone(),
+                    sparse: terms.sparse,
+                    measures: terms.measures,
+                    ..open.clone()
+                }
+        };
         (is_former(to) || to == slot && (!self.settled || unchanged())).then_some(to)
     }
 }

@@ -101,6 +101,7 @@ impl<O: Clone> Links<O> {
             self.known.note_stray(route.near, route.far, reached);
             return host.count(Counter::Stray, datagrams.count());
         };
+        self.slots[&link].link.gate().note_arrival(reached, &read.bytes, segment);
         for (kind, read) in datagrams.read.into_runs(segment) {
             let count = read.bytes.len().div_ceil(segment) as u64;
             let run = |read| Run::new(link, kind, read, segment, reached);
@@ -158,7 +159,11 @@ impl<O: Clone> Links<O> {
         local.outgoing.drain(..).for_each(|message| self.send(message, host));
     }
 
-    fn send(&mut self, Message { link, lane, topic, bytes, carriage }: Message, host: &mut dyn Host<O>) {
+    fn send(
+        &mut self,
+        Message { link, lane, topic, bytes, carriage, ticket }: Message,
+        host: &mut dyn Host<O>,
+    ) {
         let open = self.slots.get_mut(&link).filter(|slot| match slot.lingers {
             true => may_linger(lane, topic, &bytes),
             false => slot.link.is_up(),
@@ -166,7 +171,7 @@ impl<O: Clone> Links<O> {
         let sent = open.is_some_and(|slot| {
             let now = host.now();
             let due = match carriage {
-                Carriage::Reliable => slot.link.send(now, lane, topic, bytes).then_some(now),
+                Carriage::Reliable => slot.link.send_with(now, ticket, lane, topic, bytes).then_some(now),
                 Carriage::Burst => slot.link.send_burst(now, lane, topic, bytes).then_some(now),
                 Carriage::Soft => slot.link.send_soft(now, lane, topic, bytes),
                 Carriage::By(due) => slot.link.send_soft(due, lane, topic, bytes),
@@ -247,10 +252,7 @@ impl<O: Clone> Links<O> {
                 Event::Down if slot.lingers => {}
                 _ if is_former(link) => {}
                 Event::Message { lane, topic, bytes } => {
-                    let (len, mail) = (
-                        bytes.len(),
-                        Mail::Message(Message { link, lane, topic, bytes, carriage: Default::default() }),
-                    );
+                    let (len, mail) = (bytes.len(), Mail::Message(Message::heard(link, lane, topic, bytes)));
                     let passed = offer(lane, mail, Class::Messages, len, local, host);
                     host.count(Counter::MessagesDropped, (!passed).into());
                 }

@@ -42,7 +42,7 @@ impl Window {
         let (word, bit) = place(number);
         self.seen[word] |= bit;
         health.received += 1;
-        health.unsettled += u64::from(number >= self.judged);
+        health.unsettled = health.unsettled.wrapping_add((number >= self.judged).into());
         true
     }
 
@@ -78,7 +78,7 @@ impl Window {
                 health.lost += span;
                 health.loss_runs += u64::from(!self.in_run);
             } else {
-                health.unsettled = health.unsettled.saturating_sub(1);
+                health.unsettled = health.unsettled.wrapping_sub(1);
             }
             self.in_run = lost;
             self.judged += span;

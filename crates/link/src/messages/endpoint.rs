@@ -20,7 +20,7 @@ use super::{
     tls::{self, LinkKeys},
     transport,
 };
-use crate::{Gate, MAX_BATCH_BYTES, Terms};
+use crate::{MAX_BATCH_BYTES, Terms};
 
 /// Handshakes overlap: new ones find a healed path quickly, while the oldest waits out a slow one.
 /// They are half a round trip apart, and one that is asked to retry needs two.
@@ -68,7 +68,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn new(terms: &Terms, keys: &Keyring, gate: Arc<Gate>, seed: [u8; 32]) -> Self {
+    pub(crate) fn new(terms: &Terms, keys: &Keyring, seed: [u8; 32]) -> Self {
         let mut config = EndpointConfig::default();
         config.grease_quic_bit(false).rng_seed(Some(seed));
         config.cid_generator(|| Box::new(MarkedIds));
@@ -77,7 +77,7 @@ impl Endpoint {
             quic: quinn_proto::Endpoint::new(Arc::new(config), None, true, None),
             far: terms.far,
             keys: LinkKeys::new(keys),
-            transport: transport::config(terms, gate),
+            transport: transport::config(terms),
             dialer: None,
             attempts: Vec::new(),
             next_attempt: None,
@@ -127,30 +127,44 @@ impl Endpoint {
         }
     }
 
-    /// Passes a datagram to its connection. Returns whether it had one. Only a handshake is told where a datagram is
-    /// `from`, so QUIC never sees a caller move.
+    /// Takes a datagram. Returns false if it was of no use.
     pub(crate) fn receive(
         &mut self,
+        now: Instant,
         arrival: Arrival,
-        from: Option<SocketAddr>,
         datagram: &[u8],
         live: Option<&mut Connection>,
     ) -> bool {
-        let now = arrival.instant;
         if !self.inbox.try_reclaim(datagram.len()) {
             self.inbox = BytesMut::with_capacity(self.inbox_bytes.max(datagram.len()));
         }
         self.inbox.extend_from_slice(datagram);
-        let mut response = Vec::new();
-        let from = from.or_else(|| Some(live.as_ref()?.quic.remote_address())).unwrap_or(self.far);
-        match self.quic.handle(now, from, None, None, self.inbox.split(), &mut response) {
+        let datagram = self.inbox.split();
+        match live {
+            Some(live) => live.receive(now, arrival, datagram, self),
+            None => self.route(now, arrival, datagram, None),
+        }
+    }
+
+    /// Passes a datagram to its connection. Returns whether it had one. Only a handshake is told where a datagram is
+    /// from, so QUIC never sees a caller move.
+    pub(super) fn route(
+        &mut self,
+        now: Instant,
+        arrival: Arrival,
+        datagram: BytesMut,
+        live: Option<&mut Connection>,
+    ) -> bool {
+        let (mut response, is_retry) = (Vec::new(), is_retry(&datagram));
+        let from = arrival.from.or_else(|| Some(live.as_ref()?.quic.remote_address())).unwrap_or(self.far);
+        match self.quic.handle(now, from, None, None, datagram, &mut response) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(found) = live.into_iter().chain(&mut self.attempts).find(|c| c.handle == handle) {
                     // The handshake begins again, and needs as long as a new one.
-                    if is_retry(datagram) && !std::mem::replace(&mut found.retried, true) {
+                    if is_retry && !std::mem::replace(&mut found.retried, true) {
                         found.began = now;
                     }
-                    found.receive(arrival, datagram, event);
+                    found.handle(arrival, event);
                     return true;
                 }
             }

@@ -1,38 +1,42 @@
-//! Messages over QUIC. Each lane and topic has a one-way stream, which starts with the lane's
+//! Messages over QUIC. Each lane, topic and priority has a one-way stream, which starts with the lane's
 //! slot (2 B) and the topic (1 B). Each message on it follows its length (4 B).
 
-mod congestion;
+mod acks;
 mod connection;
 mod endpoint;
 mod ids;
 mod incoming;
-mod jitter;
-mod loss;
 mod numbering;
 mod outgoing;
-mod probe;
 mod repeats;
-mod reports;
-mod share;
-mod slow;
+mod sender;
 mod soft;
 mod sorter;
-mod standing;
 mod tls;
 mod transport;
+mod window;
 
+use std::time::Duration;
+
+pub(crate) use acks::Acks;
 pub(crate) use connection::{Arrival, Connection};
 pub(crate) use endpoint::Endpoint;
 use incoming::Incoming;
-pub(crate) use outgoing::Outgoing;
-pub(crate) use probe::Probe;
+use outgoing::Outgoing;
 use rankcast_wire::Topic;
-pub(crate) use repeats::Repeats;
-pub(crate) use reports::Reports;
-pub(crate) use slow::Spacing;
+pub(crate) use repeats::Loss;
+use repeats::Repeats;
+pub(crate) use sender::Sender;
 pub(crate) use soft::Soft;
+pub(crate) use sorter::MOST_HOLD;
 pub use tls::Keyring;
+use window::Window;
+pub(crate) use window::{Conditions, Sample};
 
+/// What a round trip may take beyond the path's, for busy hosts at both ends.
+pub(crate) const HOST_DELAY: Duration = Duration::from_millis(3);
+/// The most bytes that a neighbour may have unacknowledged, all of which may wait behind a lost packet.
+pub(crate) const MOST_UNACKED: usize = 64 << 20;
 /// Each topic's place here is its number on the wire.
 const TOPICS: [Topic; 9] = [
     Topic::Plan,

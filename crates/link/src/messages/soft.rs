@@ -58,7 +58,7 @@ fn pairs(health: LinkHealth) -> u64 {
 
 impl Soft {
     pub(crate) fn new(terms: &Terms, health: LinkHealth) -> Self {
-        let rate = terms.rate().map_or(RATE.0, |cap| RATE.0.min(cap / RATE.1));
+        let rate = RATE.0.min(terms.rate() / RATE.1);
         let burst = (rate as usize).min(MOST_BODIES * BODY_BYTES) / TOKEN_BYTES;
         let suits = !terms.metered && terms.burst <= 1 && terms.loss_permille <= MOST_LOSS_PERMILLE;
         Self {

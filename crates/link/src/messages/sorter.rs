@@ -18,7 +18,7 @@ use rankcast_wire::Time;
 /// A gap is waited for no longer than a slow round trip, in which its packet could be sent again. Any path may need the
 /// first of these, and none more than the second, which is the longest round trip that a topology can declare.
 const LEAST_LIMIT: Duration = Duration::from_millis(100);
-pub(super) const MOST_HOLD: Duration = Duration::from_secs(4);
+pub(crate) const MOST_HOLD: Duration = Duration::from_secs(4);
 /// The most packets that wait. The neighbour's window sends no more in the time of one hold.
 pub(super) const MOST_HELD: usize = 8192;
 /// The hold is judged over this many packets, and no less than so many holds, as the late ones of a burst come last.

@@ -6,12 +6,8 @@ use quinn_proto::{
     AckFrequencyConfig, MtuDiscoveryConfig, Side, TransportConfig, transport_parameters::TransportParameters,
 };
 
-use super::{
-    FIRST_STREAMS,
-    congestion::{HOST_DELAY, Yielding},
-    reports::MOST_UNACKED,
-};
-use crate::{Gate, Terms};
+use super::{FIRST_STREAMS, HOST_DELAY, MOST_UNACKED, acks::Observer};
+use crate::Terms;
 
 /// A search takes about ten probes, which is little even for a slow link at one search a minute.
 const REDISCOVERY: Duration = Duration::from_secs(60);
@@ -27,7 +23,7 @@ pub(super) fn with_prompt_acks(parameters: TransportParameters) -> TransportPara
     TransportParameters::read(Side::Client, &mut &bytes[..]).unwrap_or(parameters)
 }
 
-pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
+pub(super) fn config(terms: &Terms) -> Arc<TransportConfig> {
     // Acknowledging at once keeps the probe timeout, which recovers a lost last packet, near one
     // round trip. Receive offload still makes that one acknowledgement for each batch.
     let mut acks = AckFrequencyConfig::default();
@@ -51,6 +47,6 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
         .initial_mtu(terms.max_quic())
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
-        .congestion_controller_factory(Arc::new(Yielding::new(terms, gate)));
+        .congestion_controller_factory(Arc::new(Observer::default()));
     Arc::new(config)
 }

@@ -9,5 +9,6 @@ mod liveness;
 mod messages;
 mod pacing;
 mod pair;
+mod rate;
 mod security;
 mod soft;

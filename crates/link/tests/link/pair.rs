@@ -66,6 +66,7 @@ impl End {
     }
 
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
+        self.link.gate().note_arrival(Time(now.0 - self.lag.as_micros() as u64), datagram, datagram.len());
         for (kind, run) in runs(datagram, datagram.len()) {
             match (kind, &mut self.channel) {
                 (Kind::Frames(lane), Some(channel)) => {
@@ -156,6 +157,10 @@ pub struct Pair {
     pub queue: Duration,
     /// The bits a second of each end's line, if it has one. It has the same queue before it.
     pub line: [Option<u64>; 2],
+    /// How long an idle line saves tokens for, which it then spends at once, as a shaper or a policer does.
+    pub tokens: Duration,
+    /// The bytes that each line has taken, with their IP headers.
+    pub passed: [usize; 2],
     /// How many datagrams have found that queue full.
     pub overflowed: usize,
     pub max_datagram: usize,
@@ -194,6 +199,8 @@ impl Pair {
             bottleneck: Duration::ZERO,
             queue: ms(10),
             line: [None; 2],
+            tokens: Duration::ZERO,
+            passed: [0; 2],
             overflowed: 0,
             line_free_at: Default::default(),
             max_datagram: 65_535,
@@ -223,6 +230,10 @@ impl Pair {
     pub fn offer(&mut self, from: usize, lane: Lane, frames: Vec<Bytes>) {
         let is_repair = frames.first().is_some_and(|frame| rankcast_wire::is_repair(frame));
         let priority = if is_repair { Priority::Backlog } else { Priority::Feed };
+        self.offer_at(from, lane, priority, frames);
+    }
+
+    pub fn offer_at(&mut self, from: usize, lane: Lane, priority: Priority, frames: Vec<Bytes>) {
         if let Some(frames) = self.ends[from].link.gate().offer(self.now, lane, priority, frames) {
             self.ends[from].seal(lane, &frames);
         }
@@ -302,8 +313,10 @@ impl Pair {
             return None;
         }
         let sending = Duration::from_micros((len as u64 + 28) * 8_000_000 / bits);
-        self.line_free_at[from] = self.line_free_at[from].max(self.now) + sending;
-        Some(self.line_free_at[from])
+        self.line_free_at[from] =
+            self.line_free_at[from].max(Time(self.now.0 - self.tokens.as_micros() as u64)) + sending;
+        self.passed[from] += len + 28;
+        Some(self.line_free_at[from].max(self.now))
     }
 
     /// Takes a datagram on from the bottleneck.

@@ -1,0 +1,84 @@
+//! The rate of a line, as the spacing of arrivals shows it (the *packet pair* method).
+//!
+//! No datagram can follow another more closely than the line takes to send it. Loss and idleness only widen the gap, so the
+//! closest of a few is the line's own, however much is lost.
+
+use std::time::Duration;
+
+use rankcast_wire::Time;
+
+use crate::datagram::{PULSE, slot_in};
+
+/// A shorter datagram takes too little time to show anything.
+pub(super) const TIMED_BYTES: usize = 512;
+/// Hosts take datagrams that come closer together than this in one batch, so lines above 60 Mbit/s count as unlimited.
+const RESOLUTION: Duration = Duration::from_micros(200);
+/// So many gaps are remembered.
+pub(super) const GAPS: usize = 12;
+/// Jitter shortens some gaps. So the closest counts only if it beats the upper quartile by this factor.
+pub(super) const OUTLIER: f64 = 1.3;
+/// What is delivered is a mean over this long.
+const SPAN: Duration = Duration::from_millis(100);
+
+/// What has arrived at this end, in bytes a second.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Arrivals {
+    /// By the closest spacing. It is `u32::MAX` if no limit shows, and 0 if nothing has been timed for a second.
+    pub line: u32,
+    /// The higher mean of the last two spans.
+    pub delivered: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Spacing {
+    /// What IP and UDP add to a datagram.
+    headers: usize,
+    /// When the last datagram came that was long enough to time, and the bytes of shorter ones since.
+    pub timed: Time,
+    between: usize,
+    /// The rates that the last gaps have shown, and how many there have been.
+    rates: [u32; GAPS],
+    gaps: usize,
+    /// When this span began with its bytes so far, and the means of the last two.
+    span: (Time, usize),
+    means: [u32; 2],
+}
+
+impl Spacing {
+    pub fn new(headers: usize) -> Self {
+        Self { headers, ..Self::default() }
+    }
+
+    /// Takes a read, in datagrams of `segment` bytes.
+    pub fn note(&mut self, reached: Time, read: &[u8], segment: usize) {
+        let per_second = |bytes: usize, time: Duration| (bytes as f64 / time.as_secs_f64()) as u32;
+        let bytes = read.len() + read.len().div_ceil(segment.max(1)) * self.headers;
+        if reached >= self.span.0 + SPAN {
+            (self.means, self.span) =
+                ([self.means[1], per_second(self.span.1, reached.since(self.span.0))], (reached, 0));
+        }
+        self.span.1 += bytes;
+        // A short datagram can overtake the one before it, and a padded pulse travels alone.
+        if read.len() < TIMED_BYTES && self.between < 2 * TIMED_BYTES || slot_in(read) == Some(PULSE) {
+            self.between += bytes;
+        // Another thread may have read a later one first.
+        } else if reached >= self.timed {
+            let (gap, bytes) = (
+                reached.since(std::mem::replace(&mut self.timed, reached)),
+                bytes + std::mem::take(&mut self.between),
+            );
+            let is_instant = gap < RESOLUTION || read.len() >= segment + TIMED_BYTES;
+            self.rates[self.gaps % GAPS] = if is_instant { u32::MAX } else { per_second(bytes, gap) };
+            self.gaps += 1;
+        }
+    }
+
+    pub fn arrivals(&self, now: Time) -> Arrivals {
+        let mut rates = self.rates;
+        rates.sort_unstable();
+        let (quartile, highest) = (rates[GAPS * 3 / 4], rates[GAPS - 1]);
+        let line = if f64::from(highest) > OUTLIER * f64::from(quartile) { highest } else { quartile };
+        let is_fresh = self.gaps >= GAPS / 2 && now < self.timed + 10 * SPAN;
+        Arrivals { line: if is_fresh { line } else { 0 }, delivered: self.means[0].max(self.means[1]) }
+    }
+}

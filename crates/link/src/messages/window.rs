@@ -1,0 +1,283 @@
+//! How many bytes of messages may be in flight.
+//!
+//! Where the link's rate is right, this never binds. But a path may have a deep queue before a line that is too fast to time,
+//! or that others share, and a neighbour may be short of time. Neither loses anything until the feed is seconds late. So the
+//! window shrinks when the least round trip of a round shows a queue (F4), as in LEDBAT. Loss is for the link's rate to judge.
+
+use std::time::Duration;
+
+use rankcast_wire::Time;
+
+use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD};
+use crate::{
+    Terms,
+    flow::{Bucket, Report},
+};
+
+/// The bytes a second that it may grow to where the link has no limit.
+const UNLIMITED: f64 = 400e6;
+/// The least window, and the first on a link whose rate is unknown, in packets.
+const PACKETS: (f64, f64) = (8.0, 40.0);
+/// The queue that messages may cause. The log may cause four times as much, as no frame is sent without it.
+const TARGET: Duration = Duration::from_millis(8);
+/// The least share by which it grows in a round.
+const LEAST_STEP: f64 = 0.04;
+/// A queue that outlasts its cuts by this long is part of the path.
+const LASTING: Duration = Duration::from_millis(500);
+/// A burst holds a few proofs, and is less than a busy flight, which goes at once too.
+const MOST_BURST: usize = 256 << 10;
+/// A neighbour may have so many bytes unacknowledged for each second of round trip, and this many on any path. All that
+/// follows a lost packet stays for about three round trips.
+const UNACKED: (f64, usize) = (120e6, 8 << 20);
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    /// No queue has shown, so it doubles in each round.
+    SlowStart,
+    /// A queue has stood `since` a round with this `round_trip` and `flight`.
+    Draining { since: Time, round_trip: Duration, flight: f64 },
+    /// It grows by a `step`, which doubles while no queue answers it.
+    Avoidance { step: f64 },
+}
+
+/// What the link knows of its path, in bytes a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    /// It may be infinite.
+    pub rate: f64,
+    pub feed_rate: f64,
+    pub near: Report,
+    pub far: Report,
+}
+
+/// Some acknowledgements: when their newest packet was sent, its round trip, and their least.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    pub sent: Time,
+    pub last: Duration,
+    pub least: Duration,
+    pub packets: u64,
+}
+
+/// One round trip's acknowledgements.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    began: Time,
+    least: Option<Duration>,
+    /// The bytes that were in flight as it began, which are those that it accounts for, and the most since.
+    first: f64,
+    flight: f64,
+    acked: f64,
+}
+
+pub(crate) struct Window {
+    packet: f64,
+    declared: Duration,
+    carries_log: bool,
+    phase: Phase,
+    size: f64,
+    /// The round trip with no queue, once there is a sample.
+    base: Option<Duration>,
+    /// What jitter adds to that while next to nothing is in flight. Under load, each packet waits for the slowest before it.
+    jitter: Duration,
+    smoothed: Duration,
+    round: Round,
+    /// When it was last filled, and the highest rate that a feed has been sent at.
+    filled: Time,
+    most_feed: f64,
+    pub flight: usize,
+    /// Whether it, or its pace, held anything back when a batch last left.
+    is_backlogged: bool,
+    /// The bytes that may still go beyond it.
+    burst: usize,
+    /// Spreads it over a round trip.
+    pace: Bucket,
+}
+
+impl Window {
+    pub fn new(terms: &Terms) -> Self {
+        Self {
+            packet: terms.max_datagram as f64,
+            declared: terms.round_trip,
+            carries_log: terms.carries_log,
+            phase: Phase::SlowStart,
+            size: 0.0,
+            base: None,
+            jitter: Duration::ZERO,
+            smoothed: Duration::ZERO,
+            round: Round::default(),
+            filled: Time(0),
+            most_feed: 0.0,
+            flight: 0,
+            is_backlogged: false,
+            burst: 0,
+            pace: Bucket::new(UNLIMITED, MOST_BURST as f64),
+        }
+    }
+
+    /// The least round trip, or the declared one until there is a sample.
+    pub fn base(&self) -> Duration {
+        self.base.unwrap_or(self.declared)
+    }
+
+    /// The bytes a second that it lets through.
+    pub fn rate(&self) -> f64 {
+        self.pace.rate()
+    }
+
+    /// The bytes that may be written now. Otherwise it says when to ask again, unless only an acknowledgement can make room.
+    pub fn room(&self, now: Time, is_resending: bool) -> Result<usize, Option<Time>> {
+        let room = if is_resending { self.size } else { self.size - self.flight as f64 };
+        if self.burst == 0 && room < 2.0 * self.packet {
+            return Err(None);
+        }
+        // Two at a time let the far end time the line.
+        let paced =
+            self.pace.allowance(now).map(|bytes| bytes.max(2 * self.packet as usize).min(room as usize));
+        if self.burst > 0 { Ok(self.burst.max(paced.unwrap_or(0))) } else { paced.map_err(Some) }
+    }
+
+    /// The bytes that it leaves unused, if that is most of it and the path has no queue.
+    pub fn spare(&self) -> Option<f64> {
+        let is_idle = 2.0 * self.round.flight < self.size && !matches!(self.phase, Phase::Draining { .. });
+        is_idle.then_some(self.size - self.round.flight)
+    }
+
+    /// Lets a message of so many bytes go at once, unless the path has been found full.
+    pub fn allow_burst(&mut self, bytes: usize) {
+        if matches!(self.phase, Phase::SlowStart) {
+            self.burst = MOST_BURST.min(self.burst + bytes);
+        }
+    }
+
+    pub fn sent(&mut self, now: Time, bytes: usize, more_wait: bool) {
+        let free = bytes.min(self.burst);
+        (self.burst, self.flight) = (self.burst - free, self.flight + bytes);
+        self.is_backlogged = more_wait || 2.0 * self.flight as f64 > self.size;
+        self.pace.spend(now, bytes - free, more_wait);
+        self.round.flight = self.round.flight.max(self.flight as f64);
+    }
+
+    /// Lets it double again, as what it was cut for has been explained.
+    pub fn forget_cuts(&mut self) {
+        if let Phase::Draining { flight, .. } = std::mem::replace(&mut self.phase, Phase::SlowStart) {
+            self.size = self.size.max(flight);
+        }
+    }
+
+    /// Takes any acknowledgements.
+    pub fn update(&mut self, now: Time, sample: Option<Sample>, path: Conditions) {
+        if let Some(Sample { sent, last, least, packets }) = sample {
+            self.base = Some(self.base.map_or(least, |base| base.min(least)));
+            let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
+            self.round.acked += packets as f64 * self.packet;
+            self.smoothed = (7 * self.smoothed + last) / 8;
+            if sent >= self.round.began {
+                let first = self.flight as f64;
+                let round = std::mem::replace(
+                    &mut self.round,
+                    Round { began: now, first, flight: first, ..Round::default() },
+                );
+                self.end_round(now, round, [least, last], path);
+            }
+        }
+        // Under jitter the least round trip is far below the usual one, and the shorter hold makes up for that.
+        let usual = self.base() + path.near.hold.min(path.far.hold);
+        let longest = self.base().max(self.declared) * 5 / 4
+            + HOST_DELAY
+            + 2 * self.jitter
+            + path.near.wait()
+            + path.far.wait();
+        if self.flight == 0 && now >= self.filled + 4 * LASTING + 2 * longest {
+            (self.filled, self.phase, self.size) = (now, Phase::SlowStart, 0.0);
+        }
+        // More would overflow the neighbour's sorter, which then gives up packets that are only late.
+        let sorted = MOST_HELD as f64 * self.packet / path.far.hold.as_secs_f64();
+        let most = ((2.0 * path.rate).min(UNLIMITED) * longest.as_secs_f64())
+            .min(sorted * (usual + path.far.hold).max(HOST_DELAY).as_secs_f64())
+            .min(self.most_unacked(path) as f64);
+        self.most_feed = self.most_feed.max(path.feed_rate.min(path.rate));
+        let least = match self.phase {
+            Phase::SlowStart if self.carries_log || path.rate.is_finite() => most,
+            // What a feed has ceased to send is known to fit.
+            Phase::SlowStart => {
+                (PACKETS.1 * self.packet).max((self.most_feed - path.feed_rate) * usual.as_secs_f64())
+            }
+            _ => 0.0,
+        };
+        // A tenth of the feed adds little to a path that is full.
+        let share = path.feed_rate.min(path.rate) / 10.0 * (longest + TARGET).as_secs_f64();
+        self.size = self.size.max(least).max(share).min(most).max(PACKETS.0 * self.packet);
+        let round_trip = self.smoothed.clamp(usual, usual.max(longest));
+        let gain = if matches!(self.phase, Phase::SlowStart) { 2.0 } else { 1.25 };
+        self.pace
+            .set_rate(now, (gain * self.size / round_trip.as_secs_f64()).min(1.25 * UNLIMITED.min(sorted)));
+    }
+
+    /// The most bytes that may be sent beyond the first that is unacknowledged. The neighbour has to keep them.
+    pub fn most_unacked(&self, path: Conditions) -> usize {
+        let round_trip = self.base().max(self.declared) + path.near.hold + path.far.hold;
+        ((UNACKED.0 * round_trip.as_secs_f64()) as usize).clamp(UNACKED.1, MOST_UNACKED)
+    }
+
+    fn end_round(&mut self, now: Time, round: Round, [round_trip, last]: [Duration; 2], path: Conditions) {
+        let (flight, is_least) = (round.flight, round.flight <= (PACKETS.0 + 2.0) * self.packet);
+        if is_least {
+            self.jitter = (7 * self.jitter + last.saturating_sub(self.base()).min(2 * TARGET)) / 8;
+        }
+        // A path with no queue shows a flood only as loss. The link's rate takes some tenths of a second to follow that.
+        if 4.0 * round.acked < round.first && round.first > 3.0 * PACKETS.1 * self.packet {
+            (self.phase, self.size) =
+                (Phase::Avoidance { step: LEAST_STEP }, (4.0 * round.acked).max(PACKETS.1 * self.packet));
+            return;
+        }
+        let (empty, target) = self.allowed(path);
+        let [fullness, newest] =
+            [round_trip, last].map(|it| it.saturating_sub(empty).div_duration_f64(target));
+        self.filled = if 4.0 * flight > self.size { now } else { self.filled };
+        self.phase = match self.phase {
+            Phase::Draining { since, round_trip: first, flight: then } if fullness > 1.0 => {
+                // A queue of the window's own making gets shorter as less is in flight.
+                let is_level = 8 * first.abs_diff(round_trip) < first.saturating_sub(empty);
+                if now >= since + LASTING && (is_least || is_level && flight <= 0.7 * then) {
+                    self.base = Some(round_trip.saturating_sub(path.far.wait()));
+                    return self.forget_cuts();
+                }
+                if is_level || is_least {
+                    Phase::Draining { since, round_trip: first, flight: then }
+                } else {
+                    Phase::Draining { since: now, round_trip, flight }
+                }
+            }
+            _ if fullness > 1.0 => Phase::Draining { since: now, round_trip, flight },
+            Phase::Draining { .. } => Phase::Avoidance { step: LEAST_STEP },
+            Phase::Avoidance { step } if self.is_backlogged && newest < 0.25 => {
+                Phase::Avoidance { step: (1.5 * step).min(1.0) }
+            }
+            phase => phase,
+        };
+        let growth = |step: f64| 1.0 + (step * (1.0 - 2.0 * newest)).max(LEAST_STEP);
+        self.size = match self.phase {
+            Phase::Draining { .. } if is_least => self.size,
+            Phase::Draining { .. } => {
+                // What the path has just taken, for a round trip with most of the target in it.
+                let fits = round.first * (empty + target * 3 / 4).div_duration_f64(last.max(round_trip));
+                self.size.min(fits).max(self.size.min(flight) / 2.0)
+            }
+            _ if !self.is_backlogged || 4.0 * flight < self.size || newest > 1.0 => self.size,
+            Phase::SlowStart => self.size * growth(1.0),
+            Phase::Avoidance { step } => self.size * growth(step),
+        };
+    }
+
+    /// A round trip with no queue, and the queue that messages may add.
+    fn allowed(&self, path: Conditions) -> (Duration, Duration) {
+        // The least of a few samples still has the jitter of the way back, which this end's hold measures.
+        let empty = self.base() + path.far.wait() + path.near.hold.max(2 * self.jitter);
+        // Each packet waits for its own bits to be sent, and perhaps for another's.
+        let own =
+            2.0 * self.packet * (self.base().as_secs_f64() / self.size.max(self.packet)).max(1.0 / path.rate);
+        let target = if self.carries_log { 4 * TARGET } else { TARGET };
+        (empty, target.max(Duration::from_secs_f64(own)).max(self.base() / 32))
+    }
+}
