@@ -5,7 +5,7 @@
 //! covers errors, and a [`Collector`] reports whatever is left, so that it can be repaired.
 
 mod collector;
-mod dormant;
+mod feed;
 mod flights;
 mod format;
 mod gate;
@@ -15,11 +15,11 @@ mod outlet;
 mod progress;
 mod route;
 mod sender;
-mod switch;
 mod tally;
 mod top_up;
 
 pub use collector::{Collected, Collector};
+pub use feed::{Decline, Word};
 pub use format::{FRAME_HEAD_BYTES, Framing, Label, Packet, Parcel, Rejoiner};
 pub use gate::MissingPlan;
 pub use mixer::{Mixer, Noticed};

@@ -6,14 +6,13 @@ use bytes::Bytes;
 use rankcast_evidence::{Emission, Terms};
 use rankcast_plan::{Feed, StageId};
 use rankcast_topology::{Buffer, Hash, LinkId, NodeId, SecretKey};
-use rankcast_wire::{Budget, Identity, Outbox, Time};
+use rankcast_wire::{Budget, Identity, Outbox};
 
 use crate::{
-    dormant::{Dormant, Need, Offers},
+    feed::{Need, Outbound},
     format::{Framing, Label, Packed, Serials, Sheet, Signal, ahead, pack},
     generations::Generations,
     route::OwnStage,
-    switch::Muted,
     top_up::Retained,
 };
 
@@ -58,9 +57,8 @@ pub struct Outlet {
     pub node: NodeId,
     pub key: SecretKey,
     pub former_key: Option<SecretKey>,
-    pub muted: Muted,
+    pub feeds: Outbound,
     pub retained: Retained,
-    pub offers: Offers,
     pub serials: Serials,
     /// See [`UNSIGNED`].
     pub unsigned: Budget,
@@ -70,23 +68,17 @@ impl Outlet {
     pub fn new(identity: &Identity) -> Self {
         let [a, b, c, d, ..] = identity.seed("emission serials");
         let serials = Serials::new(u32::from_le_bytes([a, b, c, d]));
-        let mut offers = Offers::default();
-        offers.longest = Some(identity.mesh.allowance_lasts(identity.node, Buffer::Offers));
+        let mut feeds = Outbound::default();
+        feeds.longest = Some(identity.mesh.allowance_lasts(identity.node, Buffer::Offers));
         Self {
             node: identity.node,
             key: identity.key.clone(),
             former_key: None,
-            muted: Muted::default(),
+            feeds,
             retained: Retained::default(),
-            offers,
             serials,
             unsigned: Budget::new(UNSIGNED.0, UNSIGNED.1),
         }
-    }
-
-    /// Whether a usual feed over this link gets every flight.
-    pub fn is_fed(&self, link: LinkId, now: Time) -> bool {
-        !self.muted.has(link, now) && !self.offers.is_muted(link, now)
     }
 
     /// Sends the latest `sheets` of what goes ahead.
@@ -129,9 +121,9 @@ impl Outlet {
             parcels.push((kind, packed, (feed, need, id, link)));
         }
         for (_, packed, (feed, need, id, link)) in parcels {
-            let muted = || self.offers.holds_back(id, packed.packet_bytes, out.now).then_some(Need::Likely);
+            let muted = || self.feeds.holds_back(id, packed.packet_bytes, out.now).then_some(Need::Likely);
             if let Some(need) = need.or_else(muted) {
-                self.offers.offer((id, link.delay), (terms.header().seqs().end, need), packed, out);
+                self.feeds.offer((id, link.delay), (terms.header().seqs().end, need), Some(packed), out);
                 continue;
             }
             if let Some(top_ups) = terms.plan().top_ups(feed) {
@@ -141,32 +133,18 @@ impl Outlet {
         }
     }
 
-    /// The dormant children of a stage that are not behind, and could use an emission with this trail.
-    pub fn dormant<'a>(&self, stage: &'a OwnStage, trail: &[StageId], now: Time) -> Vec<(&'a Feed, Need)> {
-        let is_current =
-            |child: &&Dormant| child.feed.link.is_some_and(|link| !self.muted.is_behind(link, now));
-        let children = stage.dormant.iter().filter(is_current);
+    /// The dormant children of a stage whose feeds are not cut, and that could use an emission with this trail.
+    pub fn dormant<'a>(&self, stage: &'a OwnStage, trail: &[StageId]) -> Vec<(&'a Feed, Need)> {
+        let children =
+            stage.dormant.iter().filter(|it| it.feed.link.is_some_and(|link| !self.feeds.is_cut(link)));
         children.filter_map(|child| Some((&child.feed, child.need(trail)?))).collect()
     }
 
     /// Takes children's requests and calls out of a link's frames, and answers them.
     pub fn answer(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
         self.retained.answer(link, frames, out);
-        frames.retain(|frame| match Signal::parse(frame) {
-            Some(Signal::Call(flights)) => {
-                self.offers.call(link, flights, out);
-                false
-            }
-            Some(Signal::Mute) => {
-                self.offers.mute(link, out.now);
-                false
-            }
-            Some(Signal::Wake) => {
-                self.offers.wake(link, out.now);
-                false
-            }
-            _ => true,
-        });
+        frames
+            .retain(|frame| !Signal::parse(frame).is_some_and(|signal| self.feeds.signal(link, signal, out)));
     }
 }
 

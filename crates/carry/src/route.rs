@@ -10,7 +10,7 @@ use std::{
 use rankcast_plan::{BoundPlan, Feed, NARROW_K, StageId, TopUps, narrowness, tariff::Tariff};
 use rankcast_topology::{Code, LinkId, NodeId};
 
-use crate::dormant::Dormant;
+use crate::feed::Dormant;
 
 /// What a plan asks of one node.
 #[derive(Debug)]

@@ -13,6 +13,7 @@ use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
 
 use crate::{
+    feed::{Word, supplied_children},
     format::{Serials, Sheet},
     outlet::{Emitted, Outlet},
     route::Route,
@@ -77,9 +78,9 @@ impl Sender {
 
     /// Encodes the next flight while it is being committed, and sends nothing. Should another commit in its place, only
     /// the work is lost.
-    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan, now: Time) {
+    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan) {
         let route = self.route(flight, plan);
-        let prepared = self.has_children(&route, now).then(|| self.encode(flight, &route)).flatten();
+        let prepared = self.has_children(&route).then(|| self.encode(flight, &route)).flatten();
         self.is_stuck = prepared.is_none();
         self.prepared.extend(prepared);
     }
@@ -91,24 +92,42 @@ impl Sender {
 
     /// Sends the notices that are due.
     pub fn tick(&mut self, out: &mut Outbox) {
-        self.outlet.offers.tick(out);
+        self.outlet.feeds.tick(out);
     }
 
     /// When it next needs [`Sender::tick`].
     pub fn deadline(&self) -> Option<Time> {
-        self.outlet.offers.deadline()
+        self.outlet.feeds.deadline()
     }
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
-        self.outlet.muted.message(link, bytes, out);
+        if let Some(Word::Declined(why)) = Word::read(bytes, out) {
+            self.outlet.feeds.hear(link, why, out.now);
+            self.review(out);
+        }
+    }
+
+    /// Notes that a link came up or went down. What was said in one session does not hold in the next.
+    pub fn link(&mut self, link: LinkId) {
+        self.outlet.feeds.forget(link);
+    }
+
+    fn review(&mut self, out: &mut Outbox) {
+        let Some(newest) = self.routes.values().max_by_key(|route| route.plan.plan.number) else { return };
+        let children = supplied_children(self.routes.values().map(|route| &**route), |_, _| true);
+        self.outlet.feeds.review(&children, &newest.plan.mesh, out);
+        if cfg!(debug_assertions) {
+            self.outlet.feeds.check();
+        }
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
         let (route, mut later) = (self.route(flight, plan), std::mem::take(&mut self.prepared));
         self.is_stuck = false;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
-        if !self.has_children(&route, out.now) {
+        self.review(out);
+        if !self.has_children(&route) {
             return Some(());
         }
         // Children take a gap in the serials for a loss, so those behind a flight that is not sent are encoded anew.
@@ -119,8 +138,8 @@ impl Sender {
         let Prepared { terms, emitted, serials } = ready.or_else(|| self.encode(flight, &route))?;
         self.outlet.serials = serials;
         out.count(Counter::Emissions, 1);
-        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
-        let dormant = self.outlet.dormant(stage, emitted.emission.stages(), out.now);
+        let fed = self.outlet.feeds.fed(stage.children.iter());
+        let dormant = self.outlet.dormant(stage, emitted.emission.stages());
         self.outlet.send(&terms, fed, dormant, &emitted, out);
         Some(())
     }
@@ -134,9 +153,9 @@ impl Sender {
     }
 
     /// Whether any child takes the feed, or may call for it.
-    fn has_children(&mut self, route: &Route, now: Time) -> bool {
+    fn has_children(&self, route: &Route) -> bool {
         route.stages.first().is_some_and(|stage| {
-            !stage.dormant.is_empty() || !self.outlet.muted.fed(stage.children.iter(), now).is_empty()
+            !stage.dormant.is_empty() || !self.outlet.feeds.fed(stage.children.iter()).is_empty()
         })
     }
 

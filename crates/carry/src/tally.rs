@@ -42,6 +42,8 @@ pub struct Tally {
     pub came: u64,
     /// On a relay: those of them that came long after a heartbeat had spoken of them. A receiver counts none such as come.
     pub late: u64,
+    /// Whether its parent's last word is that it lacks time or room for the feed.
+    pub is_short: bool,
     /// Packets that passed the seal, and then failed their root or had a false voucher.
     pub false_packets: u64,
     /// The key that sealed the latest of those.

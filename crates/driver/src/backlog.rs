@@ -182,10 +182,6 @@ impl Backlog {
         taken
     }
 
-    pub fn run_bytes(&self) -> usize {
-        self.run_bytes
-    }
-
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -78,9 +78,9 @@ impl<O: Clone> Worker<O> {
 
     pub fn input(&mut self, lane: Lane, input: Input, host: &mut dyn Host<O>) {
         let Some(Running { start, machine, out, deadline }) = self.lanes.get_mut(&lane) else { return };
-        out.io.lag = self.lag;
+        out.io.lag = self.load.lag;
         out.io.dropped_at = self.ports.dropped_at;
-        out.io.overloaded_until = self.load.overloaded_until();
+        out.io.load = self.load.load(host.now());
         if let Input::Link { link, .. } = input {
             out.io.gauges.remove(&link);
             out.io.gauges.extend(self.ports.gauge(link, lane).map(|gauge| (link, gauge.clone() as _)));

@@ -14,11 +14,10 @@
 mod backlog;
 mod feeds;
 mod host;
-mod lag;
 mod lanes;
 mod links;
+mod load;
 mod mail;
-mod overload;
 mod placement;
 mod ports;
 mod read;

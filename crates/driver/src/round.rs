@@ -1,14 +1,13 @@
 //! One turn of a worker's loop.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Identity, LinkHealth, Time, earliest};
+use rankcast_wire::{Identity, LinkHealth, Time, earliest};
 
 use crate::{
     Host, Mail, Placement,
     backlog::{Entry, ROUND_WORK, read_round},
-    lag::Lag,
     links::Links,
     ticks::Ticks,
     worker::Worker,
@@ -22,8 +21,6 @@ const ROUND_SENDS: usize = 8192;
 /// While nothing else waits, so many runs of a round are worked on as soon as they are read. That reuses a few buffers in
 /// the core's cache, where a whole flight would not fit. The socket waits no longer for them than for a round's backlog.
 const PROMPT_RUNS: usize = 4;
-/// A relay finds its feed late from 125 ms. If the wait was its own, it has counted that by then.
-const LONG_WAIT: Duration = Duration::from_millis(100);
 
 /// One worker's loop. Its host calls [`Driver::round`] whenever a socket is readable, mail waits, or the
 /// [`Driver::deadline`] has come.
@@ -32,7 +29,6 @@ pub struct Driver<O> {
     /// Worker 0 has them.
     links: Option<Links<O>>,
     ticks: Ticks,
-    lag: Lag,
 }
 
 impl<O: Clone> Driver<O> {
@@ -47,7 +43,7 @@ impl<O: Clone> Driver<O> {
         let mut links = (index == 0).then(|| Links::new(&identity, known));
         let mut worker = Worker::new(index, placement, identity);
         links.iter_mut().for_each(|links| links.rewire(&mut worker, host));
-        Self { worker, links, ticks: Ticks::new(host.now()), lag: Lag::default() }
+        Self { worker, links, ticks: Ticks::new(host.now()) }
     }
 
     /// Starts the lanes.
@@ -79,7 +75,7 @@ impl<O: Clone> Driver<O> {
     pub fn round(&mut self, readable: &[usize], expected: Time, host: &mut dyn Host<O>) {
         let woke = host.now();
         self.ticks.woke(woke, expected);
-        self.worker.lag = self.lag.woke(woke, expected);
+        self.worker.load.woke(expected, woke);
         // What is due to leave does not wait for what has come since.
         self.worker.ports.release(host);
         let (mut drained, mut prompt) = (true, 0..PROMPT_RUNS);
@@ -95,9 +91,12 @@ impl<O: Clone> Driver<O> {
                 Some(len)
             });
         }
-        self.work_off(woke, host);
+        self.work_off(host);
         drained &= self.read_mail(host) && self.worker.backlog.is_empty();
         let now = host.now();
+        if drained {
+            self.worker.load.drained(now);
+        }
         if self.ticks.allowed(now, drained) {
             self.worker.tick(now, host);
         }
@@ -123,17 +122,12 @@ impl<O: Clone> Driver<O> {
         Some(len)
     }
 
-    fn work_off(&mut self, woke: Time, host: &mut dyn Host<O>) {
+    fn work_off(&mut self, host: &mut dyn Host<O>) {
         let mut work = 0;
         while work < ROUND_WORK
             && let Some(entry) = self.worker.backlog.next()
         {
             work += entry.work();
-            if let Entry::Run(run) = &entry
-                && woke.since(run.reached) > LONG_WAIT
-            {
-                host.count(Counter::KeptWaiting, run.count());
-            }
             match (entry, &mut self.links) {
                 (Entry::Message(message), _) => self.worker.hear(message, host),
                 (Entry::Run(run), Some(links)) if run.lane().is_none() => {

@@ -3,17 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use rankcast_link::Kind;
 use rankcast_protocol::Input;
-use rankcast_topology::{Buffer, LinkId, Role};
+use rankcast_topology::{Buffer, LinkId};
 use rankcast_wire::{Counter, Identity, Lane, Topic};
 
 use crate::{
     BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run, backlog::Backlog,
-    feeds::Feeds, lanes::Running, overload::Load, ports::Ports,
+    feeds::Feeds, lanes::Running, load::Detector, ports::Ports,
 };
 
 pub(crate) struct Worker<O> {
@@ -26,9 +25,7 @@ pub(crate) struct Worker<O> {
     pub lanes: BTreeMap<Lane, Running>,
     /// Worker 0's own messages, which its links take before they do anything else.
     pub outgoing: Vec<Message>,
-    /// See [`crate::lag`].
-    pub lag: Duration,
-    pub load: Load,
+    pub load: Detector,
 }
 
 impl<O: Clone> Worker<O> {
@@ -44,8 +41,8 @@ impl<O: Clone> Worker<O> {
         let quarter = identity.mesh.allowance(identity.node, Buffer::Backlog) / readers.len() / 4;
         let backlog =
             Backlog::new(frames.min(3 * quarter), Class::Messages.budget(role, identity.room).min(quarter));
-        let (lanes, outgoing, lag, load) = Default::default();
-        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, lag, load }
+        let (lanes, outgoing, load) = Default::default();
+        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, load }
     }
 
     pub fn runs(&self, lane: Lane) -> bool {
@@ -97,8 +94,9 @@ impl<O: Clone> Worker<O> {
     /// Gives a lane the frames in a run.
     pub fn open(&mut self, run: Run, host: &mut dyn Host<O>) {
         let (link, count) = (run.link, run.count());
-        let role = self.identity.mesh.nodes.get(&self.identity.node).map_or(Role::Relay, |me| me.role);
-        self.load.opened(run.reached, self.backlog.run_bytes(), role, host.now());
+        if self.load.opened(run.reached, host.now()) {
+            host.count(Counter::KeptWaiting, count);
+        }
         let lane = run.lane().filter(|lane| self.lanes.contains_key(lane));
         match lane.and_then(|lane| Some((lane, self.ports.open(lane, run, host)?))) {
             None => host.count(Counter::Stray, count),

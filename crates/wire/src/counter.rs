@@ -35,7 +35,7 @@ counters! {
     // Links and the runtime.
     Stray "stray" "Datagrams that belong to no link, session or lane",
     FramesShed "frames_shed" "Frames dropped by this node, as a link or a thread could not keep up",
-    KeptWaiting "kept_waiting" "Datagrams that waited over 100 ms for this node, after they had reached its machine",
+    KeptWaiting "kept_waiting" "Frames that waited over 60 ms for this node in a standing queue, after they had reached its machine",
     Overflowed "overflowed" "Batches of datagrams that the kernel dropped, as this node's socket buffer was full",
     Voided "voided" "Restarts of a log that gave up numbers which a subscriber had yet to pass",
     BadChecksums "bad_checksums" "Datagrams that the kernel dropped, as they were damaged on the way",
@@ -79,6 +79,7 @@ counters! {
     RepairsServed "repairs_served" "Batches sent to neighbours that asked for them",
     Requested "requested" "Batches that this node asked a neighbour for",
     OutOfCredit "out_of_credit" "Tenths of a second in which requests for batches waited for room in a window",
+    FeedsEnded "feeds_ended" "Times that this node ended a child's live feed, for want of processor time or of room on its link",
     FellBehind "fell_behind" "Times that this receiver told its uplinks that it could do without the live feed",
     Cancelled "cancelled" "Requests for batches taken back, as their answers came another way or nobody waits for them",
     Discarded "discarded" "Batches that came by repair when nobody waited for them any longer",

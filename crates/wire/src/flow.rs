@@ -109,6 +109,29 @@ pub enum FeedEnd {
     NoTime,
     /// It leaves too little of the link to a backlog that would otherwise expire.
     Backlog,
+    /// The child has declined it.
+    Declined,
+    /// The parent's own feeds have ended.
+    Unfed,
+}
+
+impl FeedEnd {
+    /// Whether the parent says that it, or the link, is short of something.
+    pub fn is_shortage(self) -> bool {
+        matches!(self, Self::NoRoom | Self::NoTime | Self::Backlog)
+    }
+}
+
+/// Whether a lane's thread keeps up with its frames (F13).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Load {
+    /// It takes them as they come.
+    #[default]
+    Prompt,
+    /// The last ones had to wait for it.
+    Late,
+    /// They come faster than it can take them.
+    Overloaded,
 }
 
 #[cfg(test)]

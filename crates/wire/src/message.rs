@@ -42,7 +42,7 @@ pub enum Topic {
     Plan,
     /// Heartbeats and fresh heads.
     Head,
-    /// A receiver turning its live feed off or on.
+    /// A child declining its live feed, and a parent ending it.
     Feed,
     /// A source and its keepers.
     Log,

@@ -10,7 +10,7 @@ use crate::{
     Carriage, Counter, Counters, Entropy, Event, Lane, Phase, Time, Topic,
     api::Reply,
     disk, encode,
-    flow::{Gauge, Path, Priority, Room, URGE},
+    flow::{Gauge, Load, Path, Priority, Room, URGE},
 };
 
 /// Something that the runtime or the simulator does for a state machine.
@@ -80,8 +80,8 @@ pub struct Outbox {
     pub lag: std::time::Duration,
     /// When the node last found that it had dropped frames, as it could not keep up with them.
     pub dropped_at: Option<Time>,
-    /// See [`Outbox::is_overloaded`].
-    pub overloaded_until: Time,
+    /// Whether its thread keeps up.
+    pub load: Load,
     /// The links that are up. See [`Outbox::path`] and [`Outbox::room`].
     pub gauges: BTreeMap<LinkId, Arc<dyn Gauge>>,
     /// For nonces.
@@ -103,7 +103,7 @@ impl Outbox {
             wall: 0,
             lag: Default::default(),
             dropped_at: None,
-            overloaded_until: Time(0),
+            load: Load::Prompt,
             gauges: BTreeMap::new(),
             entropy,
             lane,
@@ -114,7 +114,7 @@ impl Outbox {
 
     /// Whether frames come faster than this lane's thread can take them.
     pub fn is_overloaded(&self) -> bool {
-        self.now < self.overloaded_until
+        self.load == Load::Overloaded
     }
 
     /// The outward direction of a link. One that is down has no known limit.

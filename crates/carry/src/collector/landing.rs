@@ -165,7 +165,7 @@ impl Landing {
             }
         }
         if !self.receptions.iter().any(Reception::is_gathering) {
-            receiver.calls.have(self.terms.header().seqs().end);
+            receiver.feeds.have(self.terms.header().seqs().end);
         }
     }
 

@@ -21,8 +21,8 @@ use std::{
 use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
-use rankcast_topology::{Buffer, Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
-use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era};
+use rankcast_topology::{Buffer, Format, Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
+use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era, flow::FeedEnd};
 
 pub use self::window::FlightId;
 use self::{
@@ -32,12 +32,11 @@ use self::{
 };
 use crate::{
     Tallies,
-    dormant::Calls,
+    feed::Inbound,
     format::{Evidence, Frame, Label, Packet, Preview, Signal, Unpacker},
     generations::Generations,
     progress::Progress,
     route::Route,
-    switch::Switch,
 };
 
 /// The most batches that one heartbeat makes a node expect, unless the stream declares more in a second. A restarted log
@@ -109,7 +108,7 @@ pub struct Gate {
     pub stream: StreamId,
     pub mesh: Mesh,
     pub tallies: Tallies,
-    pub calls: Calls,
+    pub feeds: Inbound,
     window: Window,
     inboxes: BTreeMap<LinkId, Box<Inbox>>,
     /// What they may hold between them. Each is sure of an equal part.
@@ -130,7 +129,7 @@ impl Gate {
             stream,
             mesh: identity.mesh.clone(),
             tallies: Tallies::default(),
-            calls: Calls::default(),
+            feeds: Inbound::default(),
             window: Window::default(),
             inboxes: BTreeMap::new(),
             allowance: identity.allowance(stream, Buffer::Early),
@@ -168,11 +167,11 @@ impl Gate {
         passed
     }
 
-    /// Takes the notices out of a link's frames, and notes them unless this node `declines` its feed.
-    pub fn notices(&mut self, link: LinkId, frames: &mut Vec<Bytes>, declines: bool, out: &mut Outbox) {
+    /// Takes the notices out of a link's frames, and notes them unless this node declines its feed.
+    pub fn notices(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
         frames.retain(|frame| {
             let Some(Signal::Notice(flights)) = Signal::parse(frame) else { return true };
-            if !declines {
+            if !self.feeds.declines() {
                 self.notice(link, flights, out);
             }
             false
@@ -180,14 +179,15 @@ impl Gate {
     }
 
     fn notice(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, out: &mut Outbox) {
+        self.feeds.heard(link, out.now);
         let dormant = self.window.serving().find_map(|route| Some((route, *route.dormant.get(&link)?)));
         if let Some((route, mut patience)) = dormant {
-            // As when the usual parent has stopped in good order, or is changing its key.
-            if Feed::usual(&route.feeds).all(|feed| feed.link.is_some_and(|link| self.down.contains(&link))) {
+            // As when the usual parent has stopped in good order, is changing its key, or has ended the feed (F12).
+            if Feed::usual(&route.feeds).all(|feed| feed.link.is_some_and(|link| self.is_over(link))) {
                 patience.first = Duration::ZERO;
             }
-            self.calls.notice(link, flights, patience, out.now);
-        } else if let Some(spared) = self.calls.muted_notice(link, flights, self.grace(), out) {
+            self.feeds.notice(link, flights, patience, out);
+        } else if let Some(spared) = self.feeds.muted_notice(link, flights, self.grace(), out) {
             // A muted feed is charged with just what it would be if it ran.
             let is_late = |route| self.lateness.is_late(spared.start, route, true, out.now);
             if !self.window.newest_routes().any(is_late) {
@@ -195,6 +195,32 @@ impl Gate {
                     (spared.end - spared.start).min(MAX_EXPECTED);
             }
         }
+    }
+
+    /// Whether a link is down, or its parent has ended the feed.
+    fn is_over(&self, link: LinkId) -> bool {
+        self.down.contains(&link) || self.feeds.is_ended(link)
+    }
+
+    /// Takes a parent's word. A monitor is told of a shortage beside any charge that follows from it.
+    pub fn hear(&mut self, link: LinkId, ended: Option<FeedEnd>, now: Time) {
+        self.feeds.hear(link, ended, now);
+        self.tallies.links.entry(link).or_default().is_short = ended.is_some_and(FeedEnd::is_shortage);
+    }
+
+    /// Whether flights can be expected of a feed over a link.
+    pub fn supplies(&self, link: LinkId, feed: &Feed, now: Time) -> bool {
+        self.feeds.supplies((link, feed), self.mesh.format >= Format::Seven, now)
+    }
+
+    /// Whether any feed may still bring flights. With no feed in the plans, nobody can have said that none will.
+    pub fn is_fed(&self, now: Time) -> bool {
+        let mut feeds = self
+            .newest_routes()
+            .flat_map(|route| &route.feeds)
+            .filter_map(|feed| Some((feed.link?, feed)))
+            .peekable();
+        feeds.peek().is_none() || feeds.any(|(link, feed)| self.supplies(link, feed, now))
     }
 
     fn grace(&self) -> Duration {
@@ -339,18 +365,13 @@ impl Gate {
             }
         };
         let route = route.for_code(claimed.code, self.node);
-        let feed =
-            feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
+        feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
         let header = FlightHeader::verify_read(claimed, &self.mesh, self.stream).ok();
         let Some(terms) = header.and_then(|header| Terms::new(header, route.plan.clone())) else {
             inbox.forgeries.take(out.now, 1);
             out.count(Counter::Malformed, 1);
             return Err(State::Refused);
         };
-        if !stale {
-            let (is_usual, grace) = (!route.feeds[feed].is_dormant(), self.grace());
-            self.calls.breaker.arrived(terms.header().accepted, is_usual, grace, out.now);
-        }
         let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
         passed.opened.extend((!stale).then_some(Opened { flight, terms, route }));
         Ok(hash)
@@ -375,12 +396,13 @@ impl Gate {
                 Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
             let end = fresh.terms.header().seqs().end;
+            self.feeds.heard(link, out.now);
             if fresh.route.feeds[feed].is_dormant() {
-                self.calls.fed(link, end, fresh.is_covered(), out);
+                self.feeds.fed_by_dormant(link, end, fresh.is_covered(), out);
             } else {
-                self.calls.fed_as_usual(link, fresh.terms.header().seqs(), fresh.is_covered(), out);
+                self.feeds.fed_as_usual(link, fresh.terms.header().seqs(), fresh.is_covered(), out);
             }
-            let ends = fresh.route.stages.is_empty() || self.calls.has(end);
+            let ends = fresh.route.stages.is_empty() || self.feeds.has(end);
             let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, out.now);
             let untallied = if fresh.stale || late && ends { Generations::NONE } else { untallied };
             unpacker.open(label, fresh.terms.header(), packets);
@@ -412,6 +434,8 @@ impl Gate {
         } else {
             self.down.insert(link);
             self.inboxes.remove(&link);
+            self.feeds.forget(link);
+            self.tallies.links.entry(link).and_modify(|tally| tally.is_short = false);
         }
     }
 
@@ -441,15 +465,16 @@ impl Gate {
         self.window.newest_routes()
     }
 
-    /// A new flight's progress, which waits for no link that is known to be down.
+    /// A new flight's progress, which waits for no feed that is known to be over.
     pub fn progress(&self, route: &Route) -> Progress {
         let mut progress = Progress::new(&route.feeds);
-        self.down.iter().for_each(|&link| progress.give_up(route, link));
+        let over = route.feeds.iter().filter_map(|feed| feed.link).filter(|&link| self.is_over(link));
+        over.for_each(|link| progress.give_up(route, link));
         progress
     }
 
-    /// Notes that the log has committed everything below `next`, and expects it of the links that `switch` has had on.
-    pub fn committed(&mut self, next: Seq, switch: &Switch, now: Time) {
+    /// Notes that the log has committed everything below `next`, and expects it of the links whose feeds it has not declined.
+    pub fn committed(&mut self, next: Seq, now: Time) {
         self.lateness.committed(next, now);
         // The numbers that a new era leaps over were never sent.
         let known =
@@ -464,7 +489,7 @@ impl Gate {
         // batches left since the last news, and a link that misses a quarter of them is not yet short.
         let transit = self.window.newest_routes().map(|route| route.transit).max().unwrap_or_default();
         let last_news = if news > 0 { std::mem::replace(&mut self.news_at, now) } else { self.news_at };
-        let owe = |link| switch.had_been_on(link, 2 * transit, last_news + now.since(last_news) / 4);
+        let owe = |link| self.feeds.had_taken(link, 2 * transit, last_news + now.since(last_news) / 4);
         let fed = |route: &&Route| Feed::usual(&route.feeds).filter_map(|feed| feed.link).any(owe);
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
         self.tallies.unowed += if routes.is_empty() { news } else { 0 };
@@ -477,12 +502,12 @@ impl Gate {
             inbox.sweep(out);
             inbox.asking.tick(link, out);
         }
-        self.calls.tick(out);
+        self.feeds.tick(out);
     }
 
     pub fn deadline(&self) -> Option<Time> {
         rankcast_wire::earliest(
-            self.inboxes.values().map(|inbox| inbox.deadline()).chain([self.calls.deadline()]),
+            self.inboxes.values().map(|inbox| inbox.deadline()).chain([self.feeds.deadline()]),
         )
     }
 

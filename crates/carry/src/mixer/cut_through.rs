@@ -51,8 +51,9 @@ impl CutThrough {
         if roots.clone().count() < STRIDE {
             return;
         }
-        let is_fed =
-            |feed: &Feed| feed.link.is_some_and(|link| !down.contains(&link) && outlet.is_fed(link, out.now));
+        let is_fed = |feed: &Feed| {
+            feed.link.is_some_and(|link| !down.contains(&link) && outlet.feeds.runs(link, out.now))
+        };
         match self {
             Self::Sending(ahead) => ahead.feeds.retain(is_fed),
             _ => {

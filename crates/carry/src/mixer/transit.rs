@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Tallies,
-    dormant::{Calls, Need},
+    feed::{Inbound, Need},
     flights::InFlight,
     format::{Draft, Evidence, Packet, Preview, Sheet},
     gate::{Arrival, ParcelId},
@@ -37,7 +37,7 @@ pub struct Relay<'a> {
     pub decoding: &'a mut Decoding,
     pub down: &'a BTreeSet<LinkId>,
     pub tallies: &'a mut Tallies,
-    pub calls: &'a mut Calls,
+    pub feeds: &'a mut Inbound,
     pub noticed: &'a mut Noticed,
     pub out: &'a mut Outbox,
 }
@@ -194,11 +194,11 @@ impl Transit {
             return;
         };
         let trail = Vec::from_iter(voucher.stages().chain([stage.id]));
-        let children = relay.outlet.dormant(stage, &trail, now);
+        let children = relay.outlet.dormant(stage, &trail);
         let children = children.iter().filter_map(|&(feed, need)| Some((feed.link?, need)));
         let (children, end) = (children.filter(|(link, _)| !relay.down.contains(link)), header.seqs().end);
         let is_wanted =
-            |(link, need)| need != Need::Unlikely || relay.outlet.offers.is_awaited(link, end, now);
+            |(link, need)| need != Need::Unlikely || relay.outlet.feeds.awaits(link, (end, need), now);
         if voucher.statement().generations.len() < header.generations.len()
             || children.clone().any(is_wanted)
             || ends_lies(stage, &self.route) && !parked.is_clean(&self.terms, relay.sampling)
@@ -207,7 +207,7 @@ impl Transit {
         }
         for (&id, link) in children.filter_map(|(link, _)| self.terms.plan().mesh.links.get_key_value(&link))
         {
-            relay.outlet.offers.offer_parked((id, link.delay), end, relay.out);
+            relay.outlet.feeds.offer((id, link.delay), (end, Need::Unlikely), None, relay.out);
         }
         let all = Generations::below(header.generations.len());
         (parked.is_offered, self.tallied, self.handled) = (true, all, all);
@@ -215,7 +215,7 @@ impl Transit {
         relay.tallies.emitted += batches;
         relay.tallies.enough += batches;
         relay.out.count(Counter::Handled, batches);
-        relay.calls.have(end);
+        relay.feeds.have(end);
     }
 
     /// Makes every emission that is due. Parents come first, so one stage's may set off the next.
@@ -241,7 +241,7 @@ impl Transit {
             }
         }
         if self.pools.iter().flatten().all(Option::is_none) && self.vetting.take().is_some() {
-            relay.calls.have(self.terms.header().seqs().end);
+            relay.feeds.have(self.terms.header().seqs().end);
         }
     }
 
@@ -276,14 +276,14 @@ impl Transit {
                 .children
                 .iter()
                 .filter(|child| child.link.is_none_or(|link| !relay.down.contains(&link)));
-            let mut fed = relay.outlet.muted.fed(present.clone(), now);
+            let mut fed = relay.outlet.feeds.fed(present.clone());
             if fed.is_empty()
                 && present.clone().next().is_some()
                 && relay.sampling.takes(&self.terms, &emitted.sheets, plan.width, now)
             {
                 fed.extend(present);
             }
-            let mut dormant = relay.outlet.dormant(plan, emitted.emission.stages(), now);
+            let mut dormant = relay.outlet.dormant(plan, emitted.emission.stages());
             dormant.retain(|(child, _)| child.link.is_some_and(|link| !relay.down.contains(&link)));
             relay.outlet.send(&self.terms, fed, dormant, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rankcast_carry::Decline;
 use rankcast_carry::Parcel;
 use rankcast_wire::{Counter, Time};
 
@@ -137,15 +138,15 @@ fn a_feed_stays_off_only_while_the_receiver_says_so() {
         net.publish(1, &[100]);
         net.decoded("x")
     };
-    net.with_collector("x", |collector, out| collector.excuse(|_| true, false, out));
+    net.with_collector("x", |collector, out| collector.decline(|_| Some(Decline::Behind), out));
     assert_eq!(probe(&mut net), []);
-    net.with_collector("x", |collector, out| collector.excuse(|_| false, false, out));
+    net.with_collector("x", |collector, out| collector.decline(|_| None, out));
     // The request goes all the way up, since both relays had gone quiet too.
     net.run(3 * HOP);
     net.publish(1, &[100]);
     assert_eq!(net.decoded("x"), [2]);
 
-    net.with_collector("x", |collector, out| collector.excuse(|_| true, false, out));
+    net.with_collector("x", |collector, out| collector.decline(|_| Some(Decline::Behind), out));
     net.start("x");
     net.hand("x", Input::Plan(net.plan.clone()));
     assert_eq!(probe(&mut net), [3]);
@@ -161,11 +162,11 @@ fn relays_go_quiet_only_when_nobody_beyond_them_is_live() {
         net.publish(1, &[100]);
         [0, 1].map(|relay| emissions(net)[relay] > before[relay])
     };
-    net.with_collector("x", |collector, out| collector.excuse(|_| true, false, out));
+    net.with_collector("x", |collector, out| collector.decline(|_| Some(Decline::Behind), out));
     assert_eq!(emits(&mut net), [true, false]);
-    net.with_collector("y", |collector, out| collector.excuse(|_| true, false, out));
+    net.with_collector("y", |collector, out| collector.decline(|_| Some(Decline::Behind), out));
     assert_eq!(emits(&mut net), [false, false]);
-    net.with_collector("x", |collector, out| collector.excuse(|_| false, false, out));
+    net.with_collector("x", |collector, out| collector.decline(|_| None, out));
     assert_eq!(emits(&mut net), [true, true]);
     assert_eq!(net.decoded("x"), [3]);
 }

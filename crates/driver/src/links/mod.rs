@@ -210,7 +210,7 @@ impl<O: Clone> Links<O> {
         for (&id, slot) in &mut self.slots {
             let terms = slot.link.terms();
             slot.link.set_phase(if terms.to_receiver { phase.downward(terms.node) } else { phase });
-            slot.link.set_lag(local.lag);
+            slot.link.set_lag(local.load.lag);
             host.count(Counter::FramesShed, slot.link.gate().take_shed());
             host.count(Counter::MessagesDropped, slot.link.take_skipped());
             if slot.is_up() {

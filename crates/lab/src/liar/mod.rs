@@ -9,6 +9,7 @@ mod repairs;
 mod top_ups;
 mod vouchers;
 mod withhold;
+mod words;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -21,7 +22,9 @@ use rankcast_protocol::{Input, Machine, Output, PlanMessage};
 use rankcast_topology::{LinkId, Signed, StreamId};
 use rankcast_wire::{Identity, Lane, Time, Topic, decode, earliest};
 
-use self::{choice::Choices, confess::Confessions, parcels::Parcels, top_ups::TopUps, withhold::Held};
+use self::{
+    choice::Choices, confess::Confessions, parcels::Parcels, top_ups::TopUps, withhold::Held, words::Words,
+};
 use crate::scenario::{Liar, LiarLog};
 
 /// A relay keeps no more plans than this.
@@ -54,6 +57,7 @@ pub fn wrap(
         confessions: Confessions::default(),
         top_ups: TopUps::default(),
         held: Held::default(),
+        words: Words::default(),
     })
 }
 
@@ -130,6 +134,7 @@ struct Lying {
     confessions: Confessions,
     top_ups: TopUps,
     held: Held,
+    words: Words,
 }
 
 impl Machine for Lying {
@@ -144,6 +149,7 @@ impl Machine for Lying {
         if let Some(stream) = self.stream {
             self.rejoiner.rejoin(&mut out.io.actions);
             withhold::drop_data(&self.relay, stream, &mut out.io.actions);
+            self.words.say(&self.relay, stream, &mut out.io);
             self.parcels.rewrite(&self.relay, &mut self.choices, &mut self.confessions, out);
             repairs::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);
         }

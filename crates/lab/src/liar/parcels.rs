@@ -266,7 +266,7 @@ impl<'a> Emission<'a> {
 }
 
 fn alters_packets(script: &Script) -> bool {
-    !matches!(script.liar.kind, LieKind::Repair | LieKind::Delay | LieKind::Drop)
+    !matches!(script.liar.kind, LieKind::Repair | LieKind::Delay | LieKind::Drop | LieKind::FalseWord)
 }
 
 /// The packets of a slice that a liar alters.

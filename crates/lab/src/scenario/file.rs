@@ -294,6 +294,7 @@ pub struct LiarTable {
     // nothing. Turn it on beside loss.
     pub spares_only: bool,
     pub delay: Option<f64>,
+    pub says: super::FalseWord,
 }
 
 impl Default for Conditions {

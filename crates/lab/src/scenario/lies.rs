@@ -29,6 +29,9 @@ pub struct Liar {
     pub spares_only: bool,
     /// How long [`LieKind::Delay`] holds traffic, in seconds. It lets all go when it stops.
     pub delay: f64,
+    /// What [`LieKind::FalseWord`] says.
+    #[serde(default)]
+    pub says: FalseWord,
 }
 
 impl Liar {
@@ -47,6 +50,7 @@ impl Liar {
             accuse: None,
             spares_only: false,
             delay: 0.0,
+            says: FalseWord::default(),
         }
     }
 }
@@ -88,6 +92,27 @@ pub enum LieKind {
     Delay,
     /// Drops data while it answers liveness checks.
     Drop,
+    /// Says what is not so about a feed. If that is an end, it also drops its share of the live flights, and no repair.
+    FalseWord,
+}
+
+/// A word of flow control that a liar says with no cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FalseWord {
+    /// To children: it has no time for their feeds.
+    #[default]
+    NoTime,
+    /// Their links have no room.
+    NoRoom,
+    /// A backlog needs their links.
+    Backlog,
+    /// They have declined their feeds.
+    Declined,
+    /// Its own feeds have ended.
+    Unfed,
+    /// To parents: it cannot take their feeds.
+    Unable,
 }
 
 impl LieKind {

@@ -20,6 +20,6 @@ mod tests;
 pub use draw::Kind as CampaignKind;
 pub use flags::Flags;
 pub use hosts::Hosts;
-pub use lies::{Amount, Liar, LiarLog, Lie, LieKind, Rank};
+pub use lies::{Amount, FalseWord, Liar, LiarLog, Lie, LieKind, Rank};
 pub use model::*;
 pub use recipe::Recipe;

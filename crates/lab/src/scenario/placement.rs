@@ -121,6 +121,7 @@ impl Placer {
             accuse: table.accuse.as_ref().map(relay).transpose()?,
             spares_only: table.spares_only,
             delay: time("delay", table.delay.unwrap_or(MAX_SECONDS))?,
+            says: table.says,
             relay: liar,
         })
     }
@@ -230,9 +231,10 @@ fn rank(table: &LiarTable, t: u8) -> Result<Rank, String> {
 }
 
 fn amount(table: &LiarTable) -> Result<Amount, String> {
-    let always =
-        matches!(table.kind, LieKind::Delay | LieKind::Drop | LieKind::NoStatement | LieKind::Repair)
-            || table.every > 0.0;
+    let always = matches!(
+        table.kind,
+        LieKind::Delay | LieKind::Drop | LieKind::NoStatement | LieKind::Repair | LieKind::FalseWord
+    ) || table.every > 0.0;
     match (table.share, table.count) {
         (Some(_), Some(_)) => Err("give `share` or `count`, not both".into()),
         (None, Some(count)) => Ok(Amount::Count(count)),

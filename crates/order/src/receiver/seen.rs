@@ -17,11 +17,6 @@ impl Seen {
         self.0.get(&seq).map_or(seq, |run| run.end)
     }
 
-    /// The runs in `seqs` that are not among them.
-    pub fn gaps<'a>(&'a self, seqs: &'a Range<Seq>) -> impl Iterator<Item = Range<Seq>> {
-        self.0.gaps(seqs)
-    }
-
     /// Adds some numbers, and returns how many are new.
     pub fn insert(&mut self, seqs: Range<Seq>) -> u64 {
         let new = self.0.gaps(&seqs).map(|gap| gap.end - gap.start).sum();

@@ -282,11 +282,6 @@ impl Subscriptions {
         self.seen.first_unseen(seq) > seq
     }
 
-    /// How many batches among `seqs` this receiver has never had.
-    pub fn unseen(&self, seqs: Range<Seq>, horizon: &Horizon) -> u64 {
-        self.seen.gaps(&seqs).map(|gap| horizon.lag(gap.start) - horizon.lag(gap.end)).sum()
-    }
-
     /// The first number that the foremost subscription needs and this receiver has never had.
     pub fn settled(&self) -> Option<Seq> {
         self.front().map(|front| self.seen.first_unseen(front.position))

@@ -429,32 +429,6 @@ fn a_lower_rate_does_not_slow_repair_through_nodes_that_never_saw_the_higher_one
     raise_and_lower_the_rate(&["b"]);
 }
 
-#[test]
-fn a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_again() {
-    let mut world = World::new(&chain(), 1);
-    cut_off(&mut world, 20, 100, 2);
-    world.load(20, 100, secs(3));
-    assert!(world.wants_live("x"), "a short outage is no reason");
-    cut_off(&mut world, 20, 100, 5);
-    world.load(20, 100, secs(50));
-    assert!(!world.wants_live("x") && !world.wants_live("y"));
-    assert_eq!(world.counter("x", Counter::Requested), 0);
-
-    let client = world.subscribe("x", Start::Now);
-    world.load(20, 100, secs(2));
-    assert!(!world.wants_live("x") && world.clients[client].batches.len() >= 30, "it may only be passing");
-    world.load(20, 100, ms(1500));
-    assert!(world.wants_live("x") && !world.wants_live("y"));
-    for _ in 0..2 {
-        world.load(20, 100, secs(80));
-        assert!(world.wants_live("y"));
-    }
-    assert_eq!(world.counter("y", Counter::FellBehind), 1);
-    // Repair learns of a batch from the next heartbeat.
-    let [at_first, later] = [0, 70].map(|skip| world.clients[client].slowest(skip));
-    assert!(at_first < ms(1100) && later < ms(50), "{at_first:?}, then {later:?}");
-}
-
 /// The link holds 5 batches a second of the declared 48,000 B, and hundreds of those that are sent.
 #[test]
 fn repair_keeps_up_with_batches_that_are_far_smaller_than_declared() {

@@ -335,12 +335,14 @@ impl Board {
     /// What a charge that stands is called. Plans treat all kinds alike, so a liar gains no traffic by its choice.
     pub fn kind_of_charge(&self, mesh: &Mesh, direction @ (link, node): Direction) -> LinkFault {
         let finding = self.findings_of(mesh, node..=node).find(|&(found, _)| found == direction);
-        let mut ends = mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));
-        if ends.any(|held| {
-            held.findings.more.overloaded || held.findings.more.overloaded_senders.contains(&link)
-        }) {
+        let ends = || mesh.links[&link].ends.iter().filter_map(|end| self.held.get(&end.node));
+        let is_short = ends().any(|held| held.findings.more.overloaded_senders.contains(&link));
+        let loss = finding.and_then(|(_, it)| it.loss);
+        // A feed that has no room is ended before its link has lost much.
+        let is_lossy = loss.is_some_and(|loss| is_short || loss.permille >= HEAVY_LOSS);
+        if ends().any(|held| held.findings.more.overloaded) || is_short && !is_lossy {
             LinkFault::Overloaded
-        } else if finding.and_then(|(_, it)| it.loss).is_some_and(|loss| loss.permille >= HEAVY_LOSS) {
+        } else if is_lossy {
             LinkFault::Lossy
         } else {
             LinkFault::Withholding

@@ -73,6 +73,8 @@ struct Seen {
     /// The far end's key, and when it last sealed false bytes.
     key: Option<PublicKey>,
     false_at: Option<Time>,
+    /// Until when the far end's word that it lacks time or room for a feed explains a charge.
+    short_until: Time,
     /// For each stream that falls short: the first and the last of the samples running.
     short: BTreeMap<StreamId, (Time, Time)>,
 }
@@ -125,6 +127,11 @@ impl Watch {
 
     pub fn is_up(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|seen| seen.up)
+    }
+
+    /// Whether the far end has lately ended a feed for a shortage.
+    pub fn is_short(&self, link: LinkId, now: Time) -> bool {
+        self.links.get(&link).is_some_and(|seen| now < seen.short_until)
     }
 
     /// Call it before each input. Time in which this node did not run is not held against neighbours that have yet to appear.
@@ -184,8 +191,9 @@ impl Watch {
         let foretold = seen.loss.map_or(0, |(held, _)| sent.saturating_mul(held.permille.into()) / 1000);
         let telling =
             seen.loss.is_some_and(|(held, _)| foretold >= LOSS_SAMPLE.1 * u64::from(held.burst.max(1)));
-        // Spares that are in nobody's way stay, since a loss often comes back.
-        let ended = telling && lost < foretold / 4 && now < self.backlogged_until;
+        // Spares that are in nobody's way stay, since a loss often comes back. Those of an ended feed are in none.
+        let ended =
+            telling && lost < foretold / 4 && (seen.short_until..self.backlogged_until).contains(&now);
         seen.loss.take_if(|(_, at)| ended && now.since(*at) >= LOSS_MEMORY);
         // A few long runs are a stall or a brief outage, which spares could not have covered.
         if telling || sent >= LOSS_SAMPLE.0 * burst || (lost >= LOSS_SAMPLE.1 * burst && runs >= 20) {
@@ -207,8 +215,11 @@ impl Watch {
         let stream = self.streams.entry(id).or_default();
         // False packets wait for no sample, or their sender could keep back the heartbeats that end one.
         for (link, tally) in &tallies.links {
-            let before = &mut stream.judged.links.entry(*link).or_default().false_packets;
-            if replace(before, tally.false_packets) < tally.false_packets
+            let before = stream.judged.links.entry(*link).or_default();
+            if tally.is_short {
+                self.links.entry(*link).and_modify(|seen| seen.short_until = now + EXCUSE);
+            }
+            if replace(&mut before.false_packets, tally.false_packets) < tally.false_packets
                 && let Some(seen) = self.links.get_mut(link).filter(|seen| seen.key == tally.false_key)
             {
                 seen.false_at = Some(now);

@@ -167,6 +167,7 @@ impl Machine for Source {
             Input::Disk(done) => self.writer.disk(done, io),
             Input::Link { link, up } => {
                 self.plans.link(link, up, io);
+                self.sender.link(link);
                 self.writer.link(link, up, io);
                 self.order.link(link, up, io);
             }
@@ -183,7 +184,7 @@ impl Machine for Source {
             Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),
             Input::Tick => {
                 if let Some((flight, plan)) = self.unprepared().map(|it| (it.0.clone(), it.1.clone())) {
-                    self.sender.prepare(&flight, &plan, io.now);
+                    self.sender.prepare(&flight, &plan);
                 }
                 self.send(io);
                 self.sender.tick(io);
