@@ -11,7 +11,7 @@ use crate::recording::RECORDING;
 /// The repair in `bytes` as spoiled parts with a real trail. They do not decode whole, but their first n packets do,
 /// so each is pooled, corrected and judged.
 pub fn spoiled(bytes: &[u8]) -> Option<Vec<u8>> {
-    let RepairMessage::Batches { header, mut batches } = decode(bytes)? else { return None };
+    let RepairMessage::Batches { header, mut batches, serial } = decode(bytes)? else { return None };
     let flight = header.peek().ok()?;
     let mut parcels =
         RECORDING.tapes.iter().flat_map(|tape| &tape.inputs).filter_map(|(.., input)| match input {
@@ -30,5 +30,5 @@ pub fn spoiled(bytes: &[u8]) -> Option<Vec<u8>> {
         }
         *body = Body::Vouched { packets: packets.concat().into(), trail: trail.clone() };
     }
-    Some(encode(&RepairMessage::Batches { header, batches }).to_vec())
+    Some(encode(&RepairMessage::Batches { header, batches, serial }).to_vec())
 }

@@ -15,6 +15,9 @@ use rankcast_wire::REPAIR_FRAME;
 const LABEL_BYTES: usize = 5;
 /// Spares are cheap beside a repair that must be asked for again, so they allow for at least this loss.
 const LEAST_LOSS: f32 = 0.01;
+/// More loss than this is an overflow, which more spares would feed.
+const MOST_LOSS: f32 = 0.5;
+const LOSS_STEP: f32 = 0.05;
 /// The longest message that may travel so.
 pub(crate) const MAX_BYTES: usize = 256 << 10;
 /// What is held of one link's messages. Past this the oldest go.
@@ -35,6 +38,12 @@ impl Cut {
             max_frame: link.max_frame(),
             loss_permille: Loss::independent(link.loss.max(LEAST_LOSS)).permille,
         }
+    }
+
+    /// The same for a link that is measured to lose this share. It goes in steps, so that like links share their frames.
+    pub(crate) fn losing(self, loss: f32) -> Self {
+        let measured = (loss.min(MOST_LOSS) / LOSS_STEP).round() * LOSS_STEP;
+        Self { loss_permille: self.loss_permille.max(Loss::independent(measured).permille), ..self }
     }
 
     /// The frames of an encoded [`crate::message::RepairMessage`], which may be in several parts.

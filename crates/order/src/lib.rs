@@ -5,17 +5,16 @@
 //!
 //! - **Heads** say how far the log reaches. Heartbeats are flooded, and show each node which of its
 //!   links lead to the log. A fresh head answers a receiver's nonce.
-//! - **Repairs** bring batches that a node lacks. Every hop checks them against the source's signature.
+//! - **Repairs** bring batches that a node lacks. A child states a [cursor](message::Cursor), and its parent serves that. Every hop checks them against the source's signature.
 //!   Under a heavy load they travel as [`frames`].
 //!
-//! Requests of both kinds travel hop by hop. A node keeps one entry for each thing wanted, however many
-//! neighbours ask for it, and tries link after link until one answers.
+//! Nonces and holes travel hop by hop. A node asks for each once, however many neighbours wait for it, and tries
+//! link after link until one answers.
 
 mod earlier;
 mod fetch;
 mod forgeries;
 pub mod frames;
-mod grain;
 mod heads;
 mod keeper;
 pub mod message;

@@ -28,6 +28,10 @@ pub(crate) type Reader = (Seq, u64);
 pub(crate) trait Stored {
     fn seqs(&self) -> Range<Seq>;
     fn bytes(&self) -> usize;
+    /// Whether it fills a gap.
+    fn is_whole(&self) -> bool {
+        true
+    }
 }
 
 impl Stored for Generation {
@@ -52,6 +56,7 @@ pub(crate) fn bytes_as_sent(generation: &Generation) -> usize {
 pub(crate) struct Store<T = Generation> {
     /// By their last batch's number.
     generations: BTreeMap<Seq, (T, Time)>,
+    /// The numbers of those that are whole.
     held: RangeSet<Seq>,
     batches: u64,
     weight: usize,
@@ -95,10 +100,15 @@ impl<T: Stored> Store<T> {
         })
     }
 
-    /// These numbers, with all that it lacks between them and the next generation on either side.
-    pub fn between_neighbours(&self, seqs: Range<Seq>) -> Range<Seq> {
-        let before = self.generations.range(..seqs.start).next_back();
-        before.map_or(0, |(last, _)| last + 1)..self.first_from(seqs.end).unwrap_or(Seq::MAX)
+    /// The lowest of these numbers that it holds whole.
+    pub fn first_whole(&self, seqs: Range<Seq>) -> Option<Seq> {
+        Some(self.held.overlapping(&seqs).next()?.start.max(seqs.start))
+    }
+
+    /// Takes out the lowest generation that has any of these numbers.
+    pub fn take_within(&mut self, seqs: &Range<Seq>) -> Option<T> {
+        let found = self.next_from(seqs.start).map(T::seqs).filter(|found| found.start < seqs.end)?;
+        self.remove(found.end - 1)
     }
 
     pub fn weight(&self) -> usize {
@@ -113,22 +123,20 @@ impl<T: Stored> Store<T> {
     /// It replaces whatever has any of its numbers.
     pub fn insert(&mut self, generation: T, now: Time) {
         let seqs = generation.seqs();
-        while let Some(old) = self.next_from(seqs.start).map(T::seqs).filter(|old| old.start < seqs.end) {
-            self.remove(old.end - 1);
-        }
+        while self.take_within(&seqs).is_some() {}
         (self.weight, self.batches) =
             (self.weight + weight(generation.bytes()), self.batches + (seqs.end - seqs.start));
+        self.held.extend(generation.is_whole().then_some(seqs.clone()));
         self.generations.insert(seqs.end - 1, (generation, now));
-        self.held.insert(seqs);
     }
 
-    fn remove(&mut self, last: Seq) -> Option<Range<Seq>> {
+    fn remove(&mut self, last: Seq) -> Option<T> {
         let (generation, _) = self.generations.remove(&last)?;
         let seqs = generation.seqs();
         (self.weight, self.batches) =
             (self.weight - weight(generation.bytes()), self.batches - (seqs.end - seqs.start));
-        self.held.remove(seqs.clone());
-        Some(seqs)
+        self.held.remove(seqs);
+        Some(generation)
     }
 
     /// Drops the generations that are `unwanted`.
@@ -163,6 +171,6 @@ impl<T: Stored> Store<T> {
         });
         let last =
             if self.has_passed(readers) { *self.generations.keys().next()? } else { furthest.max()?.1 };
-        self.remove(last)
+        self.remove(last).map(|generation| generation.seqs())
     }
 }

@@ -44,7 +44,7 @@ fn is_lied_to(relay: &Relay, link: LinkId) -> bool {
 fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> Option<Bytes> {
     let (neighbour, mesh) = (relay.neighbour(link), &relay.me.mesh);
     let told = |script: &Script| script.is_running() && script.lies_to(neighbour);
-    let RepairMessage::Batches { header: signed, mut batches } = decode(bytes)? else { return None };
+    let RepairMessage::Batches { header: signed, mut batches, serial } = decode(bytes)? else { return None };
     let header = signed.peek().ok()?;
     let mut altered = false;
     for (generation, body) in &mut batches {
@@ -67,7 +67,7 @@ fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> 
             });
         }
     }
-    altered.then(|| encode(&RepairMessage::Batches { header: signed, batches }))
+    altered.then(|| encode(&RepairMessage::Batches { header: signed, batches, serial }))
 }
 
 fn alter(body: &mut Body, shape: Shape, mut error: Error) {

@@ -1,137 +1,100 @@
-//! Getting batches and fresh heads from neighbours, and admitting their requests in turn.
+//! Getting fresh heads from neighbours, and the rules of asking that [repair](crate::repair) shares with that.
 
 mod fetcher;
 mod quota;
-mod ranks;
-mod stretch;
-mod upstream;
-mod want;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use fetcher::{Fetcher, Known};
-pub(crate) use quota::{Asked, Form, Quotas};
-use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{Carriage, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time, Topic, encode};
-pub(crate) use ranks::{Background, Ranks};
-pub(crate) use stretch::Stretch;
-pub(crate) use want::Owner;
+pub(crate) use fetcher::Fetcher;
+pub(crate) use quota::{Asked, Quotas};
+use rankcast_topology::LinkId;
+use rankcast_wire::{Budget, Carriage, Outbox, Time, Topic, encode};
 
-use crate::{
-    Nonce,
-    message::{Ask, HeadMessage, RepairMessage},
-    routes::{CATCH_UP, Routes},
-};
+use crate::{Nonce, message::HeadMessage};
 
 /// The longest that a request stands unless it is renewed: three renewals, so that one may be lost and one late.
-pub(crate) const ASK_LIFE: Duration = Duration::from_secs(3);
+pub(crate) const ASK_LIFE: Duration = RENEWAL.saturating_mul(3);
 /// A node's own requests are renewed this often. Those of neighbours are renewed as they are, at half the gain.
-const RENEWAL: Duration = Duration::from_secs(1);
+pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
+/// How often all requests are looked at, and so how long one waits after its first refusal.
+pub(crate) const SWEEP: Duration = Duration::from_millis(100);
+/// What each hop takes off a request's life, so that one which goes round a ring dies out. It allows 80 hops.
+const HOP_TOLL: Duration = Duration::from_millis(25);
 /// The most keys in one message, which then fits a few packets.
-const MAX_KEYS: usize = 256;
+pub(crate) const MAX_KEYS: usize = 256;
+/// Each suspension is twice as long as the last, up to this.
+const MAX_SUSPENSION: Duration = Duration::from_secs(32);
 
-/// The name of something that can be asked for.
-pub(crate) trait Key: Copy + Ord {
-    /// How much longer than its way explains an answer may take before another link is tried.
-    const LEEWAY: Duration;
-    /// Whether answers are large enough to queue on a link.
-    const BULKY: bool;
-    /// A link's first suspension, after which one that had a bad moment has lost little.
-    const SUSPENSION: Duration = Duration::from_millis(500);
-    /// How long a request waits for others to share its message.
-    const GATHER: Duration = Duration::ZERO;
-
-    /// Keys of one stripe are asked for on the same link, where several are needed.
-    fn stripe(self) -> u64;
-    /// The requests a second that a neighbour may make.
-    fn quota(neighbour: Role, routes: &Routes) -> u64;
-    /// The most requests that a neighbour may have standing.
-    fn limit(routes: &Routes) -> usize;
-    /// A key that nobody wants, and that names a time. A neighbour that is reminded of it says that it has no such
-    /// request, behind all answers that it has queued.
-    fn marker(_: Time) -> Option<Self> {
-        None
-    }
-    /// The time that this key names, if it is a marker. Any other key's lies far in the future.
-    fn marked(self) -> Time {
-        Time::NEVER
-    }
-    fn ask(link: LinkId, ask: Ask<Self>, framed: bool, out: &mut Outbox);
-    fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox);
+/// Who waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
+    /// This node, for its own needs.
+    Node,
+    /// A local subscription, by the lowest number that was free, so that a client gains no probes by subscribing again.
+    Subscription(usize),
+    /// The neighbour on a link.
+    Link(LinkId),
 }
 
-impl Key for Seq {
-    /// Room for a busy node, a disk read or a packet sent again.
-    const LEEWAY: Duration = Duration::from_millis(30);
-    const BULKY: bool = true;
-
-    fn stripe(self) -> u64 {
-        self / MAX_FLIGHT_GENERATIONS as u64
-    }
-
-    fn quota(neighbour: Role, routes: &Routes) -> u64 {
-        // A relay may ask for several receivers, each at its own position.
-        routes.top_speed() * if neighbour == Role::Receiver { 1 } else { CATCH_UP }
-    }
-
-    fn limit(routes: &Routes) -> usize {
-        routes.most_wanted()
-    }
-
-    fn marker(at: Time) -> Option<Self> {
-        Some(Self::MAX - at.0)
-    }
-
-    fn marked(self) -> Time {
-        Time(Self::MAX - self)
-    }
-
-    fn ask(link: LinkId, ask: Ask<Self>, framed: bool, out: &mut Outbox) {
-        out.send(link, Topic::Repair, &RepairMessage::Ask { ask, framed });
-    }
-
-    fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
-        out.send(link, Topic::Repair, &RepairMessage::Lack(keys));
+impl Owner {
+    pub fn link(self) -> Option<LinkId> {
+        if let Self::Link(link) = self { Some(link) } else { None }
     }
 }
 
-impl Key for Nonce {
-    /// A signer polls its keepers first, and a detour that is not needed sends a nonce across the mesh. But three relays
-    /// in turn may each wait for one withholder, within the second that the last tie has left.
-    const LEEWAY: Duration = Duration::from_millis(280);
-    const BULKY: bool = false;
-    /// Longer than a tie's life, so that a quick tie is current whenever the link gets another try.
-    const SUSPENSION: Duration = Duration::from_secs(4);
-    /// Neighbours time their nonces to come together, and each hop's wait adds to every age.
-    const GATHER: Duration = Duration::from_millis(1);
+/// How long a request stands that is sent now, for somebody who waits `until` then.
+pub(crate) fn life_until(until: Time, now: Time) -> Duration {
+    until.since(now).saturating_sub(HOP_TOLL).min(ASK_LIFE)
+}
 
-    fn stripe(self) -> u64 {
-        0
+/// How long a link is left alone after one more refusal. It doubles, up to a small part of any batch's life.
+pub(crate) fn pause_after(refusals: u32) -> Duration {
+    SWEEP * (1 << refusals.min(3)) - SWEEP / 2
+}
+
+/// One owner's probes: two a second, as more would keep a slow mesh slow, and one that wins moves all requests. When a
+/// relay dies, several ways may lead through it, so there are enough at once to try them all.
+pub(crate) fn probe_budget() -> Budget {
+    Budget::new(2.0, 16)
+}
+
+/// A link that has failed where another did not is asked last for a while.
+#[derive(Default)]
+pub(crate) struct Suspension {
+    length: Duration,
+    until: Time,
+}
+
+impl Suspension {
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.until
     }
 
-    /// A relay's window grows with the mesh. It must pass in about 50 ms, since honest nonces wait that long for each flood.
-    fn quota(neighbour: Role, routes: &Routes) -> u64 {
-        if neighbour == Role::Receiver { 50 } else { 5000.max(20 * routes.mesh.nodes.len() as u64) }
+    /// Whether the link has been suspended, and not yet forgiven.
+    pub fn has_failed(&self, now: Time) -> bool {
+        !self.length.is_zero() && now.since(self.until) <= 2 * MAX_SUSPENSION
     }
 
-    /// Every receiver's quota for a request's life, at the most.
-    fn limit(routes: &Routes) -> usize {
-        MAX_KEYS + 4 * routes.mesh.nodes.len()
+    /// Suspends it, for so long if that is its `first` failure.
+    pub fn begin(&mut self, first: Duration, now: Time) {
+        if !self.holds(now) {
+            self.length = if self.has_failed(now) { (2 * self.length).min(MAX_SUSPENSION) } else { first };
+            self.until = now + self.length;
+        }
     }
 
-    fn ask(link: LinkId, ask: Ask<Self>, _: bool, out: &mut Outbox) {
-        out.send_by(Carriage::Soft, link, Topic::Head, encode(&HeadMessage::Ask(ask)));
-    }
-
-    fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
-        out.send_by(Carriage::Soft, link, Topic::Head, encode(&HeadMessage::Lack(keys)));
+    /// It has answered where another link did not.
+    pub fn pardon(&mut self, now: Time) {
+        self.until = self.until.min(now);
     }
 }
 
-/// Tells neighbours that their requests cannot be met.
-pub(crate) fn refuse<K: Key>(requests: impl IntoIterator<Item = (LinkId, K)>, out: &mut Outbox) {
+/// Tells neighbours that their nonces cannot be answered.
+pub(crate) fn refuse(requests: impl IntoIterator<Item = (LinkId, Nonce)>, out: &mut Outbox) {
     for (link, keys) in by_link(requests) {
-        keys.chunks(MAX_KEYS).for_each(|keys| K::lack(link, keys.to_vec(), out));
+        for keys in keys.chunks(MAX_KEYS) {
+            out.send_by(Carriage::Soft, link, Topic::Head, encode(&HeadMessage::Lack(keys.to_vec())));
+        }
     }
 }
 

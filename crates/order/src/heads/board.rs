@@ -229,9 +229,9 @@ impl Board {
     }
 
     /// By the heartbeat that reaches furthest. A later restart may bring back numbers that an earlier one gave up.
-    pub fn is_void(&self, seq: Seq) -> bool {
+    pub fn voids(&self) -> &[Range<Seq>] {
         let furthest = self.latest.values().map(|head| &head.extent).max_by_key(|extent| extent.next);
-        furthest.is_some_and(|extent| extent.voids.iter().any(|void| void.contains(&seq)))
+        furthest.map_or(&[], |extent| &extent.voids)
     }
 
     /// See [`Head::due`].

@@ -44,7 +44,7 @@ fn digest(nonces: &[Nonce]) -> Option<Nonce> {
 /// The digests that a relay has asked for, and the requests that each stands for.
 #[derive(Default)]
 pub(super) struct Digests {
-    requests: BTreeMap<Nonce, Vec<Asked<Nonce>>>,
+    requests: BTreeMap<Nonce, Vec<Asked>>,
     digests: BTreeMap<(LinkId, Nonce), Nonce>,
     prune_at: Time,
 }
@@ -52,7 +52,7 @@ pub(super) struct Digests {
 impl Digests {
     /// Turns requests that [`can_join`] into one from each of their links, for their digest. A lone one stays as it is, so
     /// that a relay knows it again if it comes round a ring.
-    pub fn join(&mut self, requests: &[Asked<Nonce>]) -> Vec<Asked<Nonce>> {
+    pub fn join(&mut self, requests: &[Asked]) -> Vec<Asked> {
         let Some(key) = (requests.len() > 1).then(|| digest(&nonces(requests))).flatten() else {
             requests.iter().for_each(|asked| _ = self.digests.remove(&(asked.link, asked.key)));
             return requests.to_vec();
@@ -64,7 +64,7 @@ impl Digests {
     }
 
     /// What a neighbour's reminder means for the digest that stands for its request, if one does.
-    pub fn renew(&mut self, reminder @ Asked { link, key, until }: Asked<Nonce>) -> Asked<Nonce> {
+    pub fn renew(&mut self, reminder @ Asked { link, key, until }: Asked) -> Asked {
         let Some(&digest) = self.digests.get(&(link, key)) else { return reminder };
         let Some(requests) = self.requests.get_mut(&digest) else { return reminder };
         requests.iter_mut().filter(|it| (it.link, it.key) == (link, key)).for_each(|it| it.until = until);
@@ -93,12 +93,12 @@ impl Digests {
     }
 }
 
-fn nonces(requests: &[Asked<Nonce>]) -> Vec<Nonce> {
+fn nonces(requests: &[Asked]) -> Vec<Nonce> {
     requests.iter().map(|asked| asked.key).collect()
 }
 
 /// A link waits for a digest for as long as for any of its nonces there.
-fn joined(requests: &[Asked<Nonce>], link: LinkId, key: Nonce) -> Asked<Nonce> {
+fn joined(requests: &[Asked], link: LinkId, key: Nonce) -> Asked {
     let ends = requests.iter().filter(|asked| asked.link == link).map(|asked| asked.until);
     Asked { link, key, until: ends.max().unwrap_or_default() }
 }

@@ -1,4 +1,4 @@
-//! The requests that wait for a keeper's disk.
+//! Reads from a keeper's disk, for the holes of its children.
 
 use std::{
     collections::BTreeMap,
@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
+use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Seq, Time};
 
-use crate::fetch::Asked;
-
-/// A disk that has ended no read for this long is done without until it does. That is a third of a request's life.
+/// A disk that has ended no read for this long is done without until it does, and what it did not give is not read again
+/// for as long. That is a third of a request's life.
 const STALL: Duration = Duration::from_secs(1);
 /// Reads share the disk with commits, so they are few and short.
 const MAX_READS: usize = 2;
@@ -27,85 +27,71 @@ pub struct Read {
     pub seqs: Range<Seq>,
 }
 
-/// The batches that wait for the disk. Links take turns, and each one's longest wait ends first.
+/// The most batches in one read, if they are declared to be so long.
+fn most(batch_bytes: usize) -> u64 {
+    (READ_BYTES / batch_bytes).clamp(*READ_BATCHES.start(), *READ_BATCHES.end()) as u64
+}
+
+/// How many batches are read ahead for all links together.
+pub(super) fn ahead(batch_bytes: usize) -> u64 {
+    2 * MAX_READS as u64 * most(batch_bytes)
+}
+
+/// The batches that wait for the disk. Links take turns, and each one's holes are read in its order.
 #[derive(Default)]
 pub(super) struct Reads {
-    /// Each with the time at which it came, and at which an answer ceases to be of use.
-    waiting: BTreeMap<LinkId, BTreeMap<Seq, (Time, Time)>>,
+    pub waiting: BTreeMap<LinkId, Vec<Range<Seq>>>,
     running: BTreeMap<u64, Range<Seq>>,
+    /// What the disk has not given, and until when that stands.
+    failed: RangeMap<Seq, Time>,
     tickets: u64,
     turn: Option<LinkId>,
-    /// When a read last ended, or the disk was last idle.
+    /// When a read last began on an idle disk, or ended.
     progressed: Time,
 }
 
 impl Reads {
-    /// Queues a request, unless its link has `most` already.
-    pub fn add(&mut self, Asked { link, key, until }: Asked<Seq>, most: usize, now: Time) -> bool {
+    /// The numbers that cannot be read now, if the log ends at `next`.
+    pub fn unreadable(&mut self, next: Seq, now: Time) -> RangeSet<Seq> {
         if self.running.is_empty() {
             self.progressed = now;
         }
-        let waiting = self.waiting.entry(link).or_default();
-        let fits = waiting.len() < most;
-        waiting.extend(fits.then_some((key, (now, until))));
-        fits
-    }
-
-    /// Renews or cancels a request. Returns whether it still waits here.
-    pub fn renew(&mut self, Asked { link, key, until }: Asked<Seq>, now: Time) -> bool {
-        let waiting = self.waiting.entry(link).or_default();
-        let came = waiting.remove(&key).filter(|_| now < until);
-        waiting.extend(came.map(|(came, _)| (key, (came, until))));
-        came.is_some()
-    }
-
-    /// A link came up or went down, which ends its requests.
-    pub fn link(&mut self, link: LinkId) {
-        self.waiting.remove(&link);
+        self.failed =
+            std::mem::take(&mut self.failed).into_iter().filter(|&(_, until)| now < until).collect();
+        let beyond = if now < self.progressed + STALL { next } else { 0 }..Seq::MAX;
+        self.failed.iter().map(|(seqs, _)| seqs.clone()).chain([beyond]).collect()
     }
 
     /// The next read, of batches that are declared to be so long.
     pub fn next(&mut self, batch_bytes: usize) -> Option<Read> {
-        let most = (READ_BYTES / batch_bytes).clamp(*READ_BATCHES.start(), *READ_BATCHES.end()) as u64;
-        if self.running.len() >= MAX_READS {
+        if self.running.len() >= MAX_READS || self.waiting.is_empty() {
             return None;
         }
-        let unread = |seq: &Seq| !self.running.values().any(|seqs| seqs.contains(seq));
+        let running = RangeSet::from_iter(self.running.values().cloned());
         let (before, after): (Vec<_>, Vec<_>) =
             self.waiting.iter().partition(|&(&link, _)| Some(link) <= self.turn);
-        let (link, seqs) = after.into_iter().chain(before).find_map(|(&link, seqs)| {
-            let (&first, _) = seqs.iter().filter(|(seq, _)| unread(seq)).min_by_key(|(_, (came, _))| came)?;
-            let seqs = seqs.range(first + 1..).map(|(&seq, _)| seq).filter(unread);
-            let run = seqs.zip(first + 1..first + most).take_while(|(seq, next)| seq == next).count();
-            Some((link, first..first + 1 + run as u64))
-        })?;
-        self.turn = Some(link);
-        self.tickets += 1;
+        let (link, run) = after
+            .into_iter()
+            .chain(before)
+            .find_map(|(&link, runs)| Some((link, runs.iter().find_map(|run| running.gaps(run).next())?)))?;
+        let seqs = run.start..run.end.min(run.start + most(batch_bytes));
+        (self.turn, self.tickets) = (Some(link), self.tickets + 1);
         self.running.insert(self.tickets, seqs.clone());
         Some(Read { ticket: self.tickets, seqs })
     }
 
-    /// A read has ended. Returns what it was for.
-    pub fn end(&mut self, ticket: u64, now: Time) -> Option<Range<Seq>> {
+    /// A read has ended, having `given` these numbers and reached the `end`. What follows a short read is read again.
+    pub fn end(&mut self, ticket: u64, given: &RangeSet<Seq>, end: Option<Seq>, now: Time) {
         self.progressed = now;
-        self.running.remove(&ticket)
+        if let Some(asked) = self.running.remove(&ticket) {
+            let read = asked.start..end.filter(|&end| end > asked.start).unwrap_or(asked.end).min(asked.end);
+            self.failed.extend(given.gaps(&read).map(|gap| (gap, now + STALL)));
+        }
     }
 
-    /// Removes the requests for these numbers, and returns them.
-    pub fn settle(&mut self, seqs: Range<Seq>) -> Vec<Asked<Seq>> {
-        let mut settled = Vec::new();
-        self.waiting.retain(|&link, waiting| {
-            let taken = waiting.extract_if(seqs.clone(), |_, _| true);
-            settled.extend(taken.map(|(key, (_, until))| Asked { link, key, until }));
-            !waiting.is_empty()
-        });
-        settled
-    }
-
-    /// When the requests that wait had better be met elsewhere.
+    /// When the holes that wait had better be filled elsewhere.
     pub fn stalls_at(&self) -> Option<Time> {
-        let waits = !self.running.is_empty() && self.waiting.values().any(|seqs| !seqs.is_empty());
-        waits.then(|| self.progressed + STALL)
+        (!self.running.is_empty() && !self.waiting.is_empty()).then(|| self.progressed + STALL)
     }
 }
 
@@ -114,15 +100,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn requests_for_old_batches_do_not_overtake_one_that_waits_for_a_busy_disk() {
-        let mut reads = Reads::default();
-        for (key, at) in [(10, 1), (900, 2), (901, 2), (20, 3), (30, 4)] {
-            assert!(reads.add(Asked { link: LinkId(0), key, until: Time::NEVER }, 8, Time(at)));
-        }
+    fn links_take_turns_at_the_disk_and_each_is_read_for_in_its_own_order() {
+        let waiting = [(LinkId(0), vec![900..902, 20..21]), (LinkId(1), vec![500..501, 30..31])];
+        let mut reads = Reads { waiting: waiting.into(), ..Reads::default() };
         let order = std::iter::from_fn(|| {
-            let ticket = reads.next(48_000)?.ticket;
-            reads.end(ticket, Time(5)).inspect(|seqs| drop(reads.settle(seqs.clone())))
+            let Read { ticket, seqs } = reads.next(48_000)?;
+            reads.end(ticket, &RangeSet::from([seqs.clone()]), Some(seqs.end), Time(5));
+            reads.waiting.values_mut().for_each(|runs| runs.retain(|run| *run != seqs));
+            Some(seqs)
         });
-        assert_eq!(Vec::from_iter(order), [10..11, 900..902, 20..21, 30..31]);
+        assert_eq!(Vec::from_iter(order), [900..902, 500..501, 20..21, 30..31]);
     }
 }

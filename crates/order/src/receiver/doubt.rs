@@ -8,7 +8,7 @@ use std::time::Duration;
 use rankcast_wire::{Age, Epoch, Generation, Seq, Time, api::Start};
 
 use super::{clock::Clock, horizon::Horizon};
-use crate::fetch::{ASK_LIFE, Fetcher, Owner};
+use crate::{fetch::ASK_LIFE, repair::Fetcher};
 
 /// A stop of the local clock that is too short to find must not get a good position refused.
 const SLACK: Duration = Duration::from_millis(100);
@@ -42,7 +42,7 @@ impl Doubt {
         seq: Seq,
         horizon: &Horizon,
         clock: &Clock,
-        fetcher: &mut Fetcher<Seq>,
+        fetcher: &mut Fetcher,
         now: Time,
     ) -> Option<bool> {
         let is_new = self.reached.is_none();
@@ -51,7 +51,7 @@ impl Doubt {
             return Some(false);
         }
         if is_new && self.previous.is_none() {
-            fetcher.want(seq - 1, Owner::Node, now + ASK_LIFE);
+            fetcher.want(seq - 1, now + ASK_LIFE);
         }
         match self.previous.map_or(Age::Awaited, |(epoch, stamp)| clock.ties().age(epoch, stamp, now)) {
             Age::AtMost(age) => Some(self.made + SLACK + age < now + self.waited),

@@ -22,8 +22,6 @@ const LATE: Duration = Duration::from_millis(100);
 /// Ties are sought for this long after the source or a keeper was heard, which spans a lost heartbeat.
 const SOUGHT_FOR: Duration = Duration::from_secs(3);
 const MAX_OPEN: usize = 8;
-/// How often a receiver that polls asks for the head, which is as often as a busy stream beats.
-const POLL: Duration = Duration::from_millis(100);
 
 /// A nonce that awaits its head.
 #[derive(Clone, Copy)]
@@ -55,9 +53,6 @@ pub(super) struct Nonces {
     pub rest: Duration,
     rests_until: Time,
     needed_until: Time,
-    /// Whether fresh heads must also bring the news of batches, as no feed does.
-    pub polls: bool,
-    next_poll: Time,
 }
 
 impl Nonces {
@@ -77,8 +72,6 @@ impl Nonces {
             rest,
             rests_until,
             needed_until,
-            polls: false,
-            next_poll: Time(0),
         }
     }
 
@@ -97,8 +90,6 @@ impl Nonces {
         let is_routine = std::mem::take(&mut self.is_routine) && !awaits;
         // It is soft state. If it is lost, one more is in time for the last tie. A slow mesh gets no such second one.
         self.next_tie = now + if is_routine { BEAT } else { RENEWAL };
-        // Polls leave places free for ties, and for subscriptions that begin.
-        self.next_poll = now + POLL.max(2 * self.took.unwrap_or_default() / MAX_OPEN as u32);
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
             return None;
@@ -170,8 +161,7 @@ impl Nonces {
     pub fn deadline(&self) -> Option<Time> {
         let rests = self.next_tie > self.needed_until;
         let tie = if rests { self.next_tie.max(self.rests_until) } else { self.next_tie };
-        let polls = self.polls && self.open.len() <= MAX_OPEN / 2;
-        Some(if polls { tie.min(self.next_poll) } else { tie }).filter(|&due| due < self.sought_until)
+        Some(tie).filter(|&due| due < self.sought_until)
     }
 }
 

@@ -7,17 +7,15 @@ use rankcast_topology::StreamKeys;
 use rankcast_wire::{Extent, Outbox, Seq, api::Ticket};
 
 use super::Receiver;
-use crate::fetch::{ASK_LIFE, Owner};
+use crate::fetch::ASK_LIFE;
 
 impl Receiver {
     /// Each subscription, the numbers that it has been handed, whether it resumed, and the numbers that came as gaps.
     pub fn handed(&self) -> impl Iterator<Item = (Ticket, Range<Seq>, bool, &RangeSet<Seq>)> {
         static NONE: RangeSet<Seq> = RangeSet::new();
-        let begun = self
-            .subscriptions
-            .cursors()
-            .iter()
-            .map(|it| (it.ticket, it.began..it.position, it.is_resumed, &it.skipped));
+        let begun = self.subscriptions.begun().iter().map(|it| {
+            (it.ticket, it.position.began..it.position.next, it.position.is_resumed, &it.position.skipped)
+        });
         begun.chain(self.subscriptions.unbegun().map(|ticket| (ticket, 0..0, false, &NONE)))
     }
 
@@ -47,7 +45,7 @@ impl Receiver {
 
     /// Fetches batches that no subscription needs. Ask again for those that do not come.
     pub fn fetch(&mut self, seqs: impl IntoIterator<Item = Seq>, out: &mut Outbox) {
-        seqs.into_iter().for_each(|seq| self.supply.fetcher.want(seq, Owner::Node, out.now + ASK_LIFE));
+        seqs.into_iter().for_each(|seq| self.supply.fetcher.want(seq, out.now + ASK_LIFE));
         self.tick(out);
     }
 }

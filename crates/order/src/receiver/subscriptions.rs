@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_wire::{
-    Counter, Event, Generation, History, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
+    Counter, Event, Generation, History, Outbox, Seq, Time,
     api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
     saved_history,
 };
@@ -15,20 +15,20 @@ use rankcast_wire::{
 use super::{
     cancelled::Cancelled,
     clock::Clock,
-    cursor::Cursor,
     doubt::Doubt,
-    holes::Holes,
     horizon::Horizon,
     losses::{Losses, Owed},
     opener::Opener,
     others::Others,
     seen::Seen,
-    shares, timely,
+    shares,
+    subscription::Subscription,
 };
 use crate::{
     Head,
-    fetch::{ASK_LIFE, Fetcher, Owner, Ranks},
-    routes::{CATCH_UP, Routes},
+    fetch::{ASK_LIFE, Owner},
+    repair::Fetcher,
+    routes::Routes,
     store::Store,
 };
 
@@ -62,20 +62,20 @@ impl Pending {
         }
     }
 
-    fn cursor(&self, position: (Seq, History)) -> Cursor {
-        let mut cursor = Cursor::new(self.ticket, self.owner, position, self.credit);
-        cursor.replays = self.from == Start::Oldest || (position.1 == 0 && position.0 > 1);
-        cursor.timely = self.timely;
-        cursor.owed = Owed { from: self.oldest, resumed: position.1 != 0 };
-        cursor
+    fn subscription(&self, position: (Seq, History)) -> Subscription {
+        let mut it = Subscription::new(self.ticket, self.owner, position, self.credit);
+        it.prefetch.replays = self.from == Start::Oldest || (position.1 == 0 && position.0 > 1);
+        it.timely = self.timely;
+        it.position.owed = Owed { from: self.oldest, resumed: position.1 != 0 };
+        it
     }
 
     /// Begins at a number that the receiver chose, on the word of `head`.
-    fn begin(&self, seq: Seq, head: &Head, out: &mut Outbox) -> Cursor {
+    fn begin(&self, seq: Seq, head: &Head, out: &mut Outbox) -> Subscription {
         let history = head.history.filter(|_| seq == head.extent.next).unwrap_or_default();
-        let mut cursor = self.cursor((seq, history));
-        cursor.begin(out);
-        cursor
+        let mut it = self.subscription((seq, history));
+        it.begin(out);
+        it
     }
 }
 
@@ -83,8 +83,8 @@ impl Pending {
 #[derive(Default)]
 pub(super) struct Subscriptions {
     pending: Vec<Pending>,
-    cursors: Vec<Cursor>,
-    store: Store,
+    pub(super) begun: Vec<Subscription>,
+    pub(super) store: Store,
     pub opener: Opener,
     pub others: Others,
     seen: Seen,
@@ -92,7 +92,6 @@ pub(super) struct Subscriptions {
     cancelled: Cancelled,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
     overflows: bool,
-    holes: Holes,
 }
 
 impl Subscriptions {
@@ -105,10 +104,7 @@ impl Subscriptions {
         out: &mut Outbox,
     ) {
         let taken = BTreeSet::from_iter(
-            self.pending
-                .iter()
-                .map(|pending| pending.owner)
-                .chain(self.cursors.iter().map(|cursor| cursor.owner)),
+            self.pending.iter().map(|pending| pending.owner).chain(self.begun.iter().map(|it| it.owner)),
         );
         let free = (0..MAX_SUBSCRIPTIONS).map(Owner::Subscription).find(|owner| !taken.contains(owner));
         if matches!(from, Start::At(0) | Start::AtSince(0, _) | Start::After { next: 0, .. }) {
@@ -134,17 +130,15 @@ impl Subscriptions {
 
     pub fn credit(&mut self, ticket: Ticket, more: u32) {
         let pending = self.pending.iter_mut().map(|pending| (pending.ticket, &mut pending.credit));
-        let begun = self.cursors.iter_mut().map(|cursor| (cursor.ticket, &mut cursor.credit));
+        let begun = self.begun.iter_mut().map(|it| (it.ticket, &mut it.credit));
         if let Some((_, credit)) = begun.chain(pending).find(|&(other, _)| other == ticket) {
             *credit = credit.saturating_add(more);
         }
     }
 
-    pub fn unsubscribe(&mut self, ticket: Ticket, fetcher: &mut Fetcher<Seq>) {
+    pub fn unsubscribe(&mut self, ticket: Ticket) {
         self.pending.retain(|pending| pending.ticket != ticket);
-        for cursor in self.cursors.extract_if(.., |cursor| cursor.ticket == ticket) {
-            fetcher.release(cursor.owner, ..);
-        }
+        self.begun.retain(|it| it.ticket != ticket);
     }
 
     /// The number that a nonce needs at least, to start every subscription that waits.
@@ -156,9 +150,9 @@ impl Subscriptions {
     pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
         for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             match pending.from {
-                Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
+                Start::Now => self.begun.push(pending.begin(head.extent.next, head, out)),
                 Start::Oldest => {
-                    self.cursors.push(pending.begin(horizon.first_served(pending.timely), head, out))
+                    self.begun.push(pending.begin(horizon.first_served(pending.timely), head, out))
                 }
                 // `start_positions` starts it.
                 Start::At(seq) | Start::AtSince(seq, _) | Start::After { next: seq, .. }
@@ -185,7 +179,7 @@ impl Subscriptions {
         &mut self,
         horizon: &Horizon,
         clock: &Clock,
-        fetcher: &mut Fetcher<Seq>,
+        fetcher: &mut Fetcher,
         out: &mut Outbox,
     ) {
         self.pending.retain_mut(|pending| {
@@ -200,7 +194,7 @@ impl Subscriptions {
             };
             match was_ahead {
                 None => return true,
-                Some(false) => self.cursors.push_mut(pending.cursor((seq, history))).resume(out),
+                Some(false) => self.begun.push_mut(pending.subscription((seq, history))).resume(out),
                 Some(true) => {
                     let reason = format!(
                         "position {seq} was beyond the head when it was given, and would skip batches: \
@@ -222,45 +216,42 @@ impl Subscriptions {
                 && horizon.first(pending.timely) <= head.extent.next
         };
         for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {
-            self.cursors.push(pending.begin(horizon.first_served(pending.timely), head, out));
+            self.begun.push(pending.begin(horizon.first_served(pending.timely), head, out));
         }
     }
 
     /// The log has gone back to `next`, and its writer goes on from there.
     pub fn went_back(&mut self, next: Seq) {
-        self.cursors.iter_mut().for_each(|cursor| cursor.forked |= cursor.position > next);
+        self.begun.iter_mut().for_each(|it| it.position.forked |= it.position.next > next);
     }
 
-    /// The voids have changed. Numbers that were passed over as void may no longer be, so it looks again for what is missing.
+    /// The voids have changed.
     pub fn voids_changed(&mut self, horizon: &Horizon, routes: &Routes, out: &mut Outbox) {
         self.losses.voided(horizon.unexpired_voids().iter(), routes, out);
-        self.cursors.iter_mut().for_each(|cursor| cursor.fetched_to = cursor.position);
     }
 
     /// The log has this history up to `next`. An idle stream has no next batch to show a subscription that.
     pub fn compare(&mut self, next: Seq, history: History) {
-        let there = self.cursors.iter_mut().filter(|cursor| cursor.position == next);
-        there.for_each(|cursor| cursor.compare(history));
+        let there = self.begun.iter_mut().filter(|it| it.position.next == next);
+        there.for_each(|it| it.position.compare(history));
     }
 
     /// Ends the subscriptions that would skip batches, as their numbers have been used twice.
-    pub fn end_forked(&mut self, fetcher: &mut Fetcher<Seq>, routes: &Routes, out: &mut Outbox) {
-        for Cursor { ticket, owner, position, .. } in self.cursors.extract_if(.., |cursor| cursor.forked) {
-            let stream = routes.mesh.stream_name(routes.stream);
+    pub fn end_forked(&mut self, routes: &Routes, out: &mut Outbox) {
+        for Subscription { ticket, position, .. } in self.begun.extract_if(.., |it| it.position.forked) {
+            let (stream, position) = (routes.mesh.stream_name(routes.stream), position.next);
             let reason = format!(
                 "stream {stream}: its log has gone back in time, and numbers below {position} may have been used again for other \
                  batches. Have operators run `rankcast log restart` unless they have, and subscribe from `now` or `oldest`"
             );
             out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });
             fail(ticket, reason, out);
-            fetcher.release(owner, ..);
         }
     }
 
     /// Holds a generation, and returns whether this receiver has it for the first time.
     pub fn insert(&mut self, batch: Generation, now: Time) -> bool {
         let seqs = batch.seqs();
-        self.holes.arrived(seqs.clone());
         let follows = |(next, history)| history == 0 && seqs.contains(&(next - 1));
         let doubted = self.pending.iter_mut().filter(|pending| pending.position().is_some_and(follows));
         doubted.for_each(|pending| pending.doubt.previous(&batch));
@@ -271,7 +262,6 @@ impl Subscriptions {
     /// Drops the batches that a thief may have signed. Those that the log holds are fetched again, signed anew.
     pub fn drop_revoked(&mut self, routes: &Routes) {
         self.store.drop_if(|batch| routes.mesh.is_revoked(batch.header().signed_by()));
-        self.cursors.iter_mut().for_each(|cursor| cursor.fetched_to = cursor.position);
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -284,7 +274,7 @@ impl Subscriptions {
 
     /// The first number that the foremost subscription needs and this receiver has never had.
     pub fn settled(&self) -> Option<Seq> {
-        self.front().map(|front| self.seen.first_unseen(front.position))
+        self.front().map(|front| self.seen.first_unseen(front.position.next))
     }
 
     /// The subscriptions whose starts are not known yet.
@@ -293,19 +283,8 @@ impl Subscriptions {
     }
 
     /// The foremost subscription.
-    pub fn front(&self) -> Option<&Cursor> {
-        self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
-    }
-
-    /// It favours the foremost subscription. Then the hindmost, once so many positions fetch that equal shares of the quota would let
-    /// none gain on the stream. It catches up with the others one by one, and takes them along.
-    pub fn ranks(&self, fetcher: &Fetcher<Seq>) -> Ranks {
-        let fetching = self.cursors.iter().filter(|cursor| fetcher.wanted(cursor.owner) > 0);
-        let positions = BTreeMap::from_iter(fetching.map(|cursor| (cursor.position, cursor.owner)));
-        let hindmost = positions.values().next().filter(|_| positions.len() as u64 >= CATCH_UP);
-        let favoured = self.front().map(|front| front.owner).into_iter().chain(hindmost.copied()).collect();
-        let replays = self.cursors.iter().filter(|cursor| cursor.replays);
-        Ranks { favoured, replays: replays.map(|cursor| cursor.owner).collect(), ..Ranks::default() }
+    pub fn front(&self) -> Option<&Subscription> {
+        self.begun.iter().max_by_key(|it| (it.position.next, it.credit))
     }
 
     /// Delivers what can be delivered, and lets go of what is not needed or does not fit.
@@ -313,18 +292,18 @@ impl Subscriptions {
         &mut self,
         horizon: &Horizon,
         clock: &Clock,
-        fetcher: &mut Fetcher<Seq>,
+        fetcher: &Fetcher,
         routes: &Routes,
         out: &mut Outbox,
     ) {
         self.opener.begin_round();
         self.cancelled.update(&routes.mesh, routes.stream, horizon);
-        for cursor in &mut self.cursors {
-            cursor.cancel(&self.cancelled, out);
-            if cursor.timely {
-                timely::raise_floor(cursor, horizon.first(true), fetcher, routes, out);
+        for it in &mut self.begun {
+            it.cancel(&self.cancelled, out);
+            if it.timely {
+                it.raise_floor(horizon.first(true), routes, out);
             }
-            for (seqs, cause) in cursor.advance(
+            for (seqs, cause) in it.advance(
                 (routes.node, &routes.mesh, &mut self.opener, &mut self.others),
                 &self.store,
                 fetcher,
@@ -333,7 +312,7 @@ impl Subscriptions {
                 out,
             ) {
                 if cause == GapCause::Ambiguous {
-                    self.losses.expired(seqs, cursor.owed, &mut self.seen, routes, out);
+                    self.losses.expired(seqs, it.position.owed, &mut self.seen, routes, out);
                 } else if cause == GapCause::Expired {
                     self.losses.expired(
                         if horizon.is_void(seqs.start) {
@@ -341,13 +320,13 @@ impl Subscriptions {
                         } else {
                             seqs.start..seqs.end.min(horizon.oldest())
                         },
-                        cursor.owed,
+                        it.position.owed,
                         &mut self.seen,
                         routes,
                         out,
                     );
                 } else if !seqs.is_empty() {
-                    self.losses.passed_void(&seqs, cursor.owed, out);
+                    self.losses.passed_void(&seqs, it.position.owed, out);
                     self.losses.voided(
                         horizon.voids().iter().filter(|void| void.contains(&seqs.start)),
                         routes,
@@ -357,28 +336,29 @@ impl Subscriptions {
             }
         }
         if self.pending.is_empty() {
-            let unread = self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX);
+            let unread = self.begun.iter().map(|it| it.position.next).min().unwrap_or(Seq::MAX);
             self.store.drop_below(unread, Duration::ZERO, out.now);
         }
         // What has come is delivered even after its expiry, unless a reader has left it for as long again. A
         // reader that had no tie may have waited for one instead.
         let left = 2 * routes.mesh.retention;
         if clock.tied_for(out.now) >= left {
-            self.store.drop_below(horizon.oldest(), left, out.now);
+            let waiting = self.begun.iter().filter(|it| it.credit > 0).map(|it| it.position.next);
+            self.store.drop_below(waiting.fold(horizon.oldest(), Seq::min), left, out.now);
         }
         while self.store.weight() > routes.store_bytes()
             && let Some(seqs) = self.store.evict(&Vec::from_iter(self.shares(routes)))
         {
-            self.cursors
+            self.begun
                 .iter_mut()
-                .filter(|cursor| cursor.position < seqs.end)
-                .for_each(|it| it.evicted(seqs.start.max(it.position)));
+                .filter(|it| it.position.next < seqs.end)
+                .for_each(|it| it.prefetch.evicted(seqs.start.saturating_sub(it.position.next)));
             out.count(Counter::Evicted, 1);
-            self.overflows |= self.front().is_some_and(|front| front.position < seqs.end);
+            self.overflows |= self.front().is_some_and(|front| front.position.next < seqs.end);
         }
         self.overflows = self.overflows
             && self.front().is_some_and(|front| {
-                horizon.lag(front.position) > self.store.room(routes.store_bytes(), routes.batch_bytes())
+                horizon.lag(front.position.next) > self.store.room(routes.store_bytes(), routes.batch_bytes())
             });
     }
 
@@ -387,75 +367,27 @@ impl Subscriptions {
         self.overflows
     }
 
-    /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes. One whose
-    /// client keeps up gets enough to outrun the stream, however small that share is.
-    pub fn fetch(
-        &mut self,
-        lately_expired: Range<Seq>,
-        ripe: Seq,
-        horizon: &Horizon,
-        fetcher: &mut Fetcher<Seq>,
-        routes: &Routes,
-        now: Time,
-    ) {
-        let (grain, stride) = (&routes.grain, routes.grain.stride());
-        self.holes.fetch((&self.cursors, &self.store), lately_expired.end, grain, horizon, fetcher, now);
-        if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
-            return;
-        }
-        let (shares, in_flight) = (self.shares(routes), routes.batches_in(4 * routes.distance()));
-        let outruns = routes.batches_in(routes.two_round_trips());
-        let front = self.front().map(|front| front.position);
-        // Enough to fill every window, with a few flights ready for when they open.
-        let most =
-            routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_GENERATIONS;
-        for cursor in &mut self.cursors {
-            let owner = cursor.owner;
-            let reach = shares[&cursor.position].max(cursor.passes().min(outruns)).max(1);
-            // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
-            let reach =
-                if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
-            // Strides that ran further ahead would fill the windows with requests that bring no batch nearer to delivery.
-            let reach = if stride > 1 { reach.min(routes.strides_reach()) } else { reach };
-            let due = horizon.first(true);
-            let lately_expired = if cursor.timely { due..due } else { lately_expired.clone() };
-            let start = cursor.fetched_to.max(cursor.position);
-            let start = if start < lately_expired.start { lately_expired.end } else { start };
-            // What it has yet to read counts even once expired, or a slow reader would fetch at the pace of expiry.
-            let held = self.store.first_from(cursor.position.max(cursor.floor)).unwrap_or(Seq::MAX);
-            let end = ripe.min(cursor.position.max(held.min(lately_expired.end)) + reach);
-            let mut missing = self
-                .store
-                .gaps(start..end)
-                .flat_map(|gap| gap.step_by(stride))
-                .filter(|&seq| !horizon.is_void(seq));
-            let free = most.saturating_sub(fetcher.wanted(owner));
-            missing.by_ref().take(free).for_each(|seq| fetcher.want(seq, owner, Time::NEVER));
-            cursor.fetched_to = missing.next().unwrap_or(end.max(start));
-        }
-    }
-
     /// Each distinct position's share of the store, in batches.
-    fn shares(&self, routes: &Routes) -> BTreeMap<Seq, u64> {
+    pub(super) fn shares(&self, routes: &Routes) -> BTreeMap<Seq, u64> {
         let (time, mut needs) = (routes.two_round_trips(), BTreeMap::new());
-        for cursor in &self.cursors {
-            let need = needs.entry(cursor.position).or_default();
-            *need = cursor.need(time, routes.batches_in(time)).max(*need);
+        for it in &self.begun {
+            let need = needs.entry(it.position.next).or_default();
+            *need = it.prefetch.need(time, routes.batches_in(time)).max(*need);
         }
         shares::divide(self.store.room(routes.store_bytes(), routes.batch_bytes()), needs)
     }
 
-    pub fn cursors(&self) -> &[Cursor] {
-        &self.cursors
+    pub fn begun(&self) -> &[Subscription] {
+        &self.begun
     }
 
-    pub fn cursors_mut(&mut self) -> &mut [Cursor] {
-        &mut self.cursors
+    pub fn begun_mut(&mut self) -> &mut [Subscription] {
+        &mut self.begun
     }
 
     /// The runs below `end` that the foremost subscription still needs from the mesh.
     pub fn missing(&self, end: Seq, horizon: &Horizon) -> impl Iterator<Item = Range<Seq>> {
-        let gaps = self.store.gaps(self.front().map_or(end, |front| front.position)..end);
+        let gaps = self.store.gaps(self.front().map_or(end, |front| front.position.next)..end);
         // Void numbers are not needed, so each run is shortened by as many as it has.
         gaps.map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
     }

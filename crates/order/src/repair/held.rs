@@ -1,19 +1,16 @@
 //! What a relay holds of a generation: the whole, or packets that it has mixed.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::ops::Range;
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Verified};
-use rankcast_wire::{FlightHeader, Generation, Seq, Time};
+use rankcast_wire::{FlightHeader, Generation, Seq};
 
 use super::{parcel::shape, part::MAX_TRAIL_BYTES};
 use crate::{
-    message::{Body, RepairMessage},
-    store::{Stored, bytes_as_sent, weight},
+    message::{Body, RepairMessage, Serial},
+    store::{Stored, bytes_as_sent},
 };
-
-/// A link is found down within 3 s, and the flights that were on it are a little older.
-const RECENT: Duration = Duration::from_secs(4);
 
 /// One generation of an emission.
 pub(crate) struct Packets {
@@ -37,15 +34,17 @@ pub struct Corrected {
     pub trail: Bytes,
 }
 
-impl Packets {
-    pub(super) fn seqs(&self) -> Range<Seq> {
+impl Stored for Packets {
+    fn seqs(&self) -> Range<Seq> {
         self.header.seqs_of(self.generation)
     }
 
     fn bytes(&self) -> usize {
         self.buffer.len() + self.trail.len() / self.header.generations.len().max(1)
     }
+}
 
+impl Packets {
     /// Whether a child would take them as a part.
     pub(super) fn can_be_part(&self) -> bool {
         self.trail.len() <= MAX_TRAIL_BYTES
@@ -56,14 +55,14 @@ impl Packets {
         self.buffer.chunks(self.stride).filter_map(|packet| packet.get(..len?)).collect()
     }
 
-    pub(super) fn message(&self) -> RepairMessage {
+    pub(super) fn message(&self, serial: Option<Serial>) -> RepairMessage {
         let (packets, trail) = (self.each().concat().into(), self.trail.clone());
         let batches = vec![(self.generation, Body::Vouched { packets, trail })];
-        RepairMessage::Batches { header: self.header.signed().clone(), batches }
+        RepairMessage::Batches { header: self.header.signed().clone(), batches, serial }
     }
 }
 
-pub(super) enum Held {
+pub(crate) enum Held {
     Whole(Generation),
     /// Packets that do not decode, and the links that they have been sent on in answer.
     Part(Packets, Vec<LinkId>),
@@ -92,49 +91,8 @@ impl Stored for Held {
             Self::Part(packets, _) => packets.bytes(),
         }
     }
-}
 
-/// The newest emissions, as they were sent. A child may have missed them, though it is not yet known to be away.
-#[derive(Default)]
-pub(super) struct Recent {
-    packets: VecDeque<(Time, Packets)>,
-    pub bytes: usize,
-}
-
-impl Recent {
-    pub fn push(&mut self, packets: Packets, now: Time) {
-        self.bytes += weight(packets.bytes());
-        self.packets.push_back((now, packets));
-    }
-
-    /// Lets go of what is too old, or does not fit in `budget`.
-    pub fn trim(&mut self, budget: usize, now: Time) {
-        while let Some((_, old)) =
-            self.packets.pop_front_if(|(at, _)| self.bytes > budget || *at + RECENT <= now)
-        {
-            self.bytes -= weight(old.bytes());
-        }
-    }
-
-    fn position(&self, seq: Seq) -> Option<usize> {
-        self.packets.front().filter(|(_, oldest)| oldest.header.first <= seq)?;
-        self.packets.iter().rposition(|(_, packets)| packets.seqs().contains(&seq))
-    }
-
-    /// The latest emission of the generation that holds `seq`.
-    pub fn get(&self, seq: Seq) -> Option<&Packets> {
-        Some(&self.packets[self.position(seq)?].1)
-    }
-
-    /// Takes out what [`Self::get`] gives.
-    pub fn remove(&mut self, seq: Seq) -> Option<Packets> {
-        let (_, packets) = self.packets.remove(self.position(seq)?)?;
-        self.bytes -= weight(packets.bytes());
-        Some(packets)
-    }
-
-    pub fn take(&mut self) -> Vec<Packets> {
-        self.bytes = 0;
-        self.packets.drain(..).map(|(_, packets)| packets).collect()
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Whole(_))
     }
 }

@@ -10,12 +10,8 @@ use bytes::Bytes;
 use rankcast_topology::{Hash, LinkId, NodeId, Role};
 use rankcast_wire::{Budget, Generation, Identity, Outbox, Seq, Time, Topic};
 
-use super::{held::Corrected, part::MAX_TRAIL_BYTES};
-use crate::{
-    fetch::{ASK_LIFE, Fetcher, Owner},
-    message::RepairMessage,
-    routes::Routes,
-};
+use super::{Fetcher, held::Corrected, part::MAX_TRAIL_BYTES};
+use crate::{fetch::ASK_LIFE, message::RepairMessage, routes::Routes};
 
 /// The longest path that a topology may have.
 const MOST_HOPS: u8 = 64;
@@ -131,16 +127,16 @@ impl Referrals {
     pub fn next(
         &mut self,
         stored: impl Fn(Seq) -> Option<Generation>,
-        fetcher: &mut Fetcher<Seq>,
+        fetcher: &mut Fetcher,
         out: &Outbox,
     ) -> Option<Corrected> {
         let &(seq, _) = self.waiting.front().filter(|_| self.next_audit <= out.now)?.1.front()?;
         self.next_audit = out.now + PACE;
         let batch = stored(seq);
-        if batch.is_none() && self.fetching.is_none() && fetcher.len() == 0 {
-            fetcher.want(seq, Owner::Node, *self.fetching.insert(out.now + ASK_LIFE));
+        if batch.is_none() && self.fetching.is_none() && fetcher.is_idle() {
+            fetcher.want(seq, *self.fetching.insert(out.now + ASK_LIFE));
         }
-        if batch.is_none() && fetcher.wants(&seq) && self.fetching.is_some_and(|until| out.now < until) {
+        if batch.is_none() && fetcher.wants(seq) && self.fetching.is_some_and(|until| out.now < until) {
             return None;
         }
         self.fetching = None;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_wire::{Counter, api::Start};
+use rankcast_wire::{Counter, Topic, api::Start};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
@@ -42,7 +42,8 @@ fn an_outage_is_made_up_with_few_requests_and_few_generations_twice() {
         load(&mut world, most, 250);
         world.run(ms(500));
         world.assert_complete(x);
-        let [requested, repaired] = [Counter::Requested, Counter::Repaired].map(|it| world.counter("x", it));
+        let (requested, repaired) =
+            (world.sent[&(world.id("x"), Topic::Repair)].0, world.counter("x", Counter::Repaired));
         let served = world.counter("b", Counter::RepairsServed);
         assert!(requested < 5 * 250 && served < repaired * 5 / 4, "{requested}, {repaired}, {served}");
     }

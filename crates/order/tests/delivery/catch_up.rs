@@ -198,7 +198,10 @@ fn what_a_full_store_cannot_hold_is_fetched_again() {
     while world.clients[x].next < 110 {
         world.load(1000, 48_000, ms(10));
     }
+    // It catches up within 400 ms, and takes the feed again 2 s later.
     world.load(1000, 48_000, ms(400));
+    assert!(world.clients[x].next + 20 >= world.log.extent.next);
+    world.load(1000, 48_000, secs(2));
     assert!(world.wants_live("x"));
     world.run(ms(100));
     world.assert_complete(x);
@@ -214,9 +217,7 @@ fn catching_up_by_frames_does_not_begin_with_more_than_a_socket_holds() {
     let mut most = 0;
     for _ in 0..3000 {
         world.run(ms(1));
-        let [asked, had, cancelled] =
-            [Counter::Requested, Counter::Repaired, Counter::Cancelled].map(|it| world.counter("x", it));
-        most = most.max(asked - had - cancelled);
+        most = most.max(world.counter("b", Counter::RepairsServed) - world.counter("x", Counter::Repaired));
     }
     world.assert_complete(x);
     assert!(most * 48_000 < 4 << 20, "{most} batches were on their way at once");

@@ -148,27 +148,23 @@ fn a_receiver_that_is_ten_minutes_behind_catches_up_within_its_store() {
 }
 
 #[test]
-fn a_receiver_that_falls_behind_soon_after_rejoining_the_feed_stays_on_repair() {
-    let seconds_without_the_feed = |calm| {
-        let mut world = World::new(&chain(), 1);
-        let client = world.subscribe("x", Start::At(1));
-        world.load(100, 100, secs(16));
-        let mut unfed = 0;
-        for after in [calm, 40] {
-            set_away(&mut world, true);
-            world.load(100, 100, secs(4));
-            set_away(&mut world, false);
-            unfed = 0;
-            for _ in 0..after {
-                world.load(100, 100, secs(1));
-                unfed += u32::from(!world.wants_live("x"));
-            }
-            assert!(world.wants_live("x"), "{calm} {after} {unfed}");
+fn a_receiver_takes_its_feed_again_once_it_has_been_current_for_two_seconds() {
+    let mut world = World::new(&chain(), 1);
+    let client = world.subscribe("x", Start::At(1));
+    world.load(100, 100, secs(16));
+    for _ in 0..2 {
+        set_away(&mut world, true);
+        world.load(100, 100, secs(4));
+        set_away(&mut world, false);
+        while world.clients[client].next + 25 < world.log.extent.next {
+            world.load(100, 100, ms(50));
         }
-        world.run(secs(1));
-        world.assert_complete(client);
-        unfed
-    };
-    let [relapse, later] = [6, 20].map(seconds_without_the_feed);
-    assert!((29..=31).contains(&relapse) && later <= 4, "{relapse} s and {later} s");
+        let fed = [1500, 700].map(|millis| {
+            world.load(100, 100, ms(millis));
+            world.wants_live("x")
+        });
+        assert_eq!(fed, [false, true]);
+    }
+    world.run(secs(1));
+    world.assert_complete(client);
 }

@@ -4,23 +4,27 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_order::{Receiver, Writing, frames::join};
-use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
+use rankcast_order::{Receiver, Writing, frames::join, message::RepairMessage};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
     Action, Age, Counter, Event, Extent, Flight, Generation, Identity, Outbox, Seq, Time, Topic,
     api::{Answer, Delivery, Request, Start},
     charter::Vote,
+    decode,
+    flow::{Gauge, URGE},
 };
 
 use crate::{
     client::Client,
     liar::Liar,
+    line::Line,
     log::Log,
     node::{Node, Side, any_side},
 };
@@ -86,6 +90,8 @@ pub struct World {
     up: BTreeSet<LinkId>,
     /// When each link will have sent what a node has queued on a topic.
     busy: BTreeMap<(LinkId, NodeId, Topic), Duration>,
+    /// Until when a parent ends the feed on a link, for the sake of a backlog.
+    urged: BTreeMap<LinkId, Duration>,
     queue: BTreeMap<(Duration, u64), (NodeId, Input)>,
     queued: u64,
 }
@@ -130,6 +136,7 @@ impl World {
             cut: BTreeSet::new(),
             up: BTreeSet::new(),
             busy: BTreeMap::new(),
+            urged: BTreeMap::new(),
             queue: BTreeMap::new(),
             queued: 0,
             mesh: mesh.clone(),
@@ -298,8 +305,35 @@ impl World {
         let wants = |node: &Node| matches!(&node.side, Side::Receiver(receiver) if receiver.wants_live());
         self.nodes
             .iter()
-            .filter(move |(id, node)| wants(node) && !self.live.cut.contains(id))
+            .filter(move |(id, node)| {
+                wants(node) && !self.live.cut.contains(id) && !self.has_ended_feed(**id)
+            })
             .map(|(&id, _)| id)
+    }
+
+    /// Whether a parent has ended the feed on a trunk, or on the receiver's own link.
+    fn has_ended_feed(&self, receiver: NodeId) -> bool {
+        let is_on_way = |end: NodeId| end == receiver || self.mesh.nodes[&end].role != Role::Receiver;
+        let mut urged = self.urged.iter().filter(|&(_, &until)| self.now < until);
+        urged.any(|(link, _)| self.mesh.links[link].ends.iter().all(|end| is_on_way(end.node)))
+    }
+
+    /// The bytes a second that the live feed leaves of a capped link.
+    fn free(&self, from: NodeId, link: LinkId) -> Option<f64> {
+        let (near, far) = self.mesh.links.get(&link)?.seen_from(from)?;
+        // A receiver's own link carries no feed but its own.
+        let is_last_hop = self.mesh.nodes[&far.node].role == Role::Receiver;
+        let bits = near.capacity?;
+        let is_fed = self.fed().any(|id| id == far.node || !is_last_hop);
+        Some(bits as f64 / 8.0 * if is_fed { 1.0 - self.live.share } else { 1.0 })
+    }
+
+    fn gauges(&self, node: NodeId) -> BTreeMap<LinkId, Arc<dyn Gauge>> {
+        let line = |link| {
+            let busy = self.busy.get(&(link, node, Topic::Repair)).copied().unwrap_or_default();
+            Some((link, Arc::new(Line::new(self.free(node, link)?, busy.saturating_sub(self.now))) as _))
+        };
+        self.mesh.neighbours(node).iter().filter_map(|far| line(far.link)).collect()
     }
 
     pub fn receiver(&self, name: &str) -> &Receiver {
@@ -365,8 +399,14 @@ impl World {
         let Some(mut node) = self.nodes.remove(&id) else { return };
         node.out.now = node.clock(self.now);
         let ticked = matches!(input, Input::Tick);
+        node.out.gauges = self.gauges(id);
         handle(&mut node.side, input, &mut node.out);
+        if let Side::Receiver(receiver) = &mut node.side {
+            receiver.set_fed(!self.has_ended_feed(id), &mut node.out);
+        }
         self.tell_of_log(id, &mut node);
+        let urged = node.out.gauges.keys().filter(|&&link| node.out.is_urged(link));
+        self.urged.extend(urged.map(|&link| (link, self.now + 2 * URGE)));
         node.keep_memo();
         let false_link = match &mut node.side {
             Side::Relay(relay) => relay.next_false_link(),
@@ -465,6 +505,12 @@ impl World {
         topic: Topic,
         bytes: Bytes,
     ) -> Option<(Duration, NodeId, Bytes)> {
+        if topic == Topic::Repair && self.mesh.format < Format::Seven {
+            use RepairMessage::{Ask, Batches, Lack, Lost};
+            let is_old =
+                matches!(decode(&bytes), Some(Ask { .. } | Lack(_) | Lost(_) | Batches { serial: None, .. }));
+            assert!(is_old, "release 0.6.0 does not know {:?}", decode::<RepairMessage>(&bytes));
+        }
         let sent = self.sent.entry((from, topic)).or_default();
         *sent = (sent.0 + 1, sent.1 + bytes.len());
         let message = match self.liars.get(&from) {
@@ -473,14 +519,8 @@ impl World {
         };
         let (bytes, held) =
             message.filter(|_| self.up.contains(&link) && !self.rng.random_bool(self.drops))?;
-        let (near, far) = self.mesh.links[&link].seen_from(from).unwrap();
-        let sending = near.capacity.map_or(0.0, |bits| {
-            // A receiver's own link carries no feed but its own.
-            let is_last_hop = self.mesh.nodes[&far.node].role == Role::Receiver;
-            let is_fed = self.fed().any(|id| id == far.node || !is_last_hop);
-            let free = if is_fed { 1.0 - self.live.share } else { 1.0 };
-            8.0 * bytes.len() as f64 / (bits as f64 * free)
-        });
+        let (_, far) = self.mesh.links[&link].seen_from(from).unwrap();
+        let sending = self.free(from, link).map_or(0.0, |rate| bytes.len() as f64 / rate);
         let busy = self.busy.entry((link, from, topic)).or_default();
         *busy = self.now.max(*busy) + Duration::from_secs_f64(sending);
         let delay = *busy - self.now + held + self.mesh.links[&link].delay;

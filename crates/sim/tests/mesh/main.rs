@@ -116,7 +116,8 @@ fn a_starved_relay_is_late_by_what_its_work_costs_and_catches_up() {
     let used = (rig.world.cpu_time(relay) - before).as_secs_f64();
     assert!((0.011..0.014).contains(&used), "it used {used} s in 4 s");
     rig.world.set_cpu_share(relay, None);
-    assert!(rig.drain() > Duration::from_secs(1));
+    let slowest = rig.drain();
+    assert!(slowest > Duration::from_secs(1), "{slowest:?}");
 }
 
 #[test]

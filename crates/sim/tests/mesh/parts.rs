@@ -35,7 +35,7 @@ fn spoil(shape: Shape, rank: usize, mut packets: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
 
 /// The repair in `bytes`, with a part for each batch that is `first` sent now.
 fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> bool) -> Option<Bytes> {
-    let RepairMessage::Batches { header, mut batches } = decode(bytes)? else { return None };
+    let RepairMessage::Batches { header, mut batches, serial } = decode(bytes)? else { return None };
     let flight = header.peek().ok()?;
     for (index, body) in batches.iter_mut().filter(|(index, _)| first(flight.seqs_of(*index).start)) {
         let len = flight.generations[usize::from(*index)].len as usize;
@@ -51,7 +51,7 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
         };
         *body = Body::Vouched { packets: part(name, shape, packets).concat().into(), trail: Bytes::new() };
     }
-    Some(encode(&RepairMessage::Batches { header, batches }))
+    Some(encode(&RepairMessage::Batches { header, batches, serial }))
 }
 
 /// Two receivers catch up through `uplinks`, whose first answer for each batch is a part.
