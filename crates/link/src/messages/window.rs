@@ -191,8 +191,8 @@ impl Window {
         if self.flight == 0 && now >= self.filled + 4 * LASTING + 2 * longest {
             (self.filled, self.phase, self.size) = (now, Phase::SlowStart, 0.0);
         }
-        // More would overflow the neighbour's sorter, which then gives up packets that are only late.
-        let sorted = MOST_HELD as f64 * self.packet / path.far.hold.as_secs_f64();
+        // More would overflow the neighbour's sorter, which then gives up packets that are only late. Few wait the whole hold.
+        let sorted = 1.15 * MOST_HELD as f64 * self.packet / path.far.hold.as_secs_f64();
         let most = ((2.0 * path.rate).min(UNLIMITED) * longest.as_secs_f64())
             .min(sorted * (usual + path.far.hold).max(HOST_DELAY).as_secs_f64())
             .min(self.most_unacked(path) as f64);
@@ -211,7 +211,7 @@ impl Window {
         let round_trip = self.smoothed.clamp(usual, usual.max(longest));
         let gain = if matches!(self.phase, Phase::SlowStart) { 2.0 } else { 1.25 };
         self.pace
-            .set_rate(now, (gain * self.size / round_trip.as_secs_f64()).min(1.25 * UNLIMITED.min(sorted)));
+            .set_rate(now, (gain * self.size / round_trip.as_secs_f64()).min(sorted.min(1.25 * UNLIMITED)));
     }
 
     /// The most bytes that may be sent beyond the first that is unacknowledged. The neighbour has to keep them.
