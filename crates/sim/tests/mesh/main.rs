@@ -110,11 +110,11 @@ fn a_flapping_link_is_left_alone_for_longer_each_time() {
 fn a_starved_relay_is_late_by_what_its_work_costs_and_catches_up() {
     let mut rig = Rig::new(&Sample::new().stream("s", &["a"]).receiver("x", &["a"]));
     let relay = rig.id("a");
-    rig.world.set_cpu_share(relay, Some(0.003));
+    rig.world.set_cpu_share(relay, Some(0.0015));
     let before = rig.world.cpu_time(relay);
     rig.load(4000);
     let used = (rig.world.cpu_time(relay) - before).as_secs_f64();
-    assert!((0.011..0.014).contains(&used), "it used {used} s in 4 s");
+    assert!((0.0055..0.007).contains(&used), "it used {used} s in 4 s");
     rig.world.set_cpu_share(relay, None);
     let slowest = rig.drain();
     assert!(slowest > Duration::from_secs(1), "{slowest:?}");
