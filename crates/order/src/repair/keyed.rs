@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 
 use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::LinkId;
-use rankcast_wire::{Budget, Counter, Outbox, Seq, Time, Topic, encode, flow::Priority};
+use rankcast_wire::{Outbox, Seq, Time, Topic, encode, flow::Priority};
 
 use super::{
     child::Told,
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     fetch::{ASK_LIFE, MAX_KEYS},
     message::{Ask, Class, Cursor, MAX_HOLES, RepairMessage},
-    routes::{CATCH_UP, Routes},
+    routes::Routes,
 };
 
 /// The requests that one child has standing.
@@ -26,22 +26,15 @@ pub(super) struct Keys {
     /// Each with when it came, which is the order of its answer, and when it lapses.
     standing: RangeMap<Seq, (Time, Time)>,
     pub framed: bool,
-    /// What is left of the child's share of this node's time, in keys.
-    work: Option<Budget>,
 }
 
 impl Keys {
+    /// How many runs of requests stand.
+    pub fn len(&self) -> usize {
+        self.standing.len()
+    }
+
     pub fn take(&mut self, link: LinkId, ask: Ask<Seq>, framed: bool, routes: &Routes, out: &mut Outbox) {
-        // All that may stand can be renewed twice a second, and all that is asked for can be cancelled. Each message
-        // also costs a look at what stands.
-        let most = 2 * routes.most_wanted();
-        let work = self
-            .work
-            .get_or_insert_with(|| Budget::new((most + 2 * CATCH_UP * routes.top_speed()) as f64, most));
-        let cost = ask.keys.len() + self.standing.len() / MAX_KEYS;
-        if ask.keys.len() > MAX_KEYS || !work.take(out.now, cost as u64) {
-            return out.count(Counter::Throttled, 1);
-        }
         let (now, mut lost, mut refused) = (out.now, Vec::new(), Vec::new());
         self.framed = framed;
         self.standing =
@@ -53,7 +46,7 @@ impl Keys {
                 _ if life == 0 => self.standing.remove(key..key + 1),
                 Some(&(came, _)) => self.standing.insert(key..key + 1, (came, until)),
                 None if ask.reminder => lost.push(key),
-                None if held >= routes.most_wanted() => refused.push(key..key + 1),
+                None if held >= routes.most_standing() => refused.push(key..key + 1),
                 None => {
                     self.standing.insert(key..key + 1, (now, until));
                     held += 1;

@@ -86,7 +86,7 @@ pub(crate) struct Debounce {
 
 impl Debounce {
     /// A pass over so many holes takes no longer than an input does.
-    const FEW: usize = 32;
+    pub const FEW: usize = 32;
     /// About ten times what a pass takes for each hole.
     const REST: Duration = Duration::from_micros(10);
 

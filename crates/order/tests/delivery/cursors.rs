@@ -1,9 +1,9 @@
 //! What a cursor promises, and children and parents that abuse its words.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use rand::RngExt;
-use rankcast_order::message::{Class, Cursor, Hole, MAX_HOLES, RepairMessage, Serial};
+use rankcast_order::message::{Ask, Class, Cursor, Hole, MAX_HOLES, RepairMessage, Serial};
 use rankcast_topology::{Sample, draft::Capacity};
 use rankcast_wire::{
     Counter, Seq, Time, Topic,
@@ -70,7 +70,7 @@ fn a_reader_of_batches_that_were_old_when_they_were_published_costs_nobody_the_f
     world.live.share = 0.8;
     let current = world.subscribe("x", Start::At(1));
     world.run(secs(40));
-    (0..40).for_each(|_| world.publish_stamped(5, 14_400, Duration::ZERO, Time(0)));
+    (0..40).for_each(|_| world.publish_stamped(5, 14_400, world.now, Time(0)));
     world.load(50, 14_400, secs(1));
     let (before, old) = (world.clients[current].batches.len(), world.subscribe("x", Start::At(1)));
     world.load(50, 14_400, secs(20));
@@ -129,6 +129,22 @@ fn a_child_that_wants_everything_and_acknowledges_at_random_gets_its_quota_and_s
         // A relay's quota is 1,600 a second.
         assert!(world.counter(parent, Counter::RepairsServed) < 91 * 1700);
     }
+}
+
+#[test]
+fn a_flood_of_cursors_and_keys_gets_one_share_of_a_parent_s_time() {
+    let mut world = World::new(&ring(), 1);
+    world.load(100, 100, secs(3));
+    let full =
+        RepairMessage::Cursor(cursor((0..MAX_HOLES as Seq).map(|at| 2 * at..2 * at + 1), Class::Backlog));
+    let ask = Ask { keys: Vec::new(), reminder: false, coded: false };
+    for _ in 0..2000 {
+        say(&mut world, "y", &full);
+        say(&mut world, "y", &RepairMessage::Ask { ask: ask.clone(), framed: false });
+    }
+    world.run(ms(20));
+    let throttled = world.counter("r4", Counter::Throttled);
+    assert!(throttled > 1000, "{throttled}");
 }
 
 #[test]

@@ -153,8 +153,13 @@ impl Uplink {
     pub fn window(&self, is_best: bool, routes: &Routes, now: Time) -> u64 {
         let round_trip = self.round_trip(routes);
         let stream = if is_best { routes.batches_in(round_trip + 2 * self.route.least) } else { 0 };
-        (LEAST_WINDOW * routes.grain + stream.max(self.delivered.read(self.span(routes), now)))
-            .min(routes.most_wanted())
+        (LEAST_WINDOW * routes.grain + stream.max(self.delivered.read(self.span(routes), now))).min(
+            if routes.mesh.format < rankcast_topology::Format::Seven {
+                routes.most_standing()
+            } else {
+                routes.most_wanted()
+            },
+        )
     }
 
     fn span(&self, routes: &Routes) -> Duration {

@@ -11,10 +11,11 @@ use rankcast_wire::{
 
 use super::unacked::Unacked;
 use crate::{
-    fetch::{ASK_LIFE, RENEWAL},
+    fetch::{ASK_LIFE, MAX_KEYS, RENEWAL},
     frames::Cut,
     message::{Class, Cursor, MAX_HOLES, RepairMessage},
     repair::{
+        Debounce,
         held::Held,
         keyed::{self, Keys},
         parcel::{Form, Packer},
@@ -43,6 +44,8 @@ pub(super) struct Downlink {
     /// The batches that it may draw, and how many a second that was made for.
     quota: (Budget, u64),
     served: Meter,
+    /// What is left of its share of this node's time, in keys.
+    work: Option<Budget>,
     /// When the link or the quota lets more go, if an answer waits for either.
     pub due: Option<Time>,
     /// Until when it gets messages, as frames did not get through.
@@ -68,9 +71,27 @@ impl Downlink {
             unacked: Unacked::default(),
             quota: (Budget::new(1.0, 0), 0),
             served: Meter::default(),
+            work: None,
             due: None,
             unframed_until: Time(0),
         }
+    }
+
+    /// Whether its share of this node's time covers a message. All that may stand can be renewed twice a second, and all that
+    /// is asked for can be cancelled. A cursor can be stated more often than [`Debounce`] lets an honest child.
+    pub fn affords(&mut self, message: &RepairMessage, routes: &Routes, now: Time) -> bool {
+        let (names, most) = match message {
+            RepairMessage::Ask { ask, .. } => (ask.keys.len(), MAX_KEYS),
+            RepairMessage::Cursor(cursor) => (cursor.holes.len() / Debounce::FEW, usize::MAX),
+            _ => return true,
+        };
+        let standing =
+            if let Dialect::Keys(keys) = &self.dialect { keys.len() } else { self.unacked.len() / 8 };
+        let burst = 2 * routes.most_standing();
+        let work = self
+            .work
+            .get_or_insert_with(|| Budget::new((burst + 2 * CATCH_UP * routes.top_speed()) as f64, burst));
+        names <= most && work.take(now, (names + standing / MAX_KEYS) as u64)
     }
 
     /// Takes a statement of its cursor. No hole below `current` counts as current, whatever the child says.
@@ -108,8 +129,8 @@ impl Downlink {
                 false => out.send_at(serial.priority(), self.link, Topic::Repair, ping),
             }
         }
-        let unacked = self.unacked.seqs.clone();
-        self.remove(&unacked);
+        let holes = self.holes.iter().flat_map(|hole| hole.without(&self.unacked.seqs));
+        self.holes = holes.take(MAX_HOLES).collect();
     }
 
     /// Takes a request by key.
@@ -145,6 +166,11 @@ impl Downlink {
         self.served.read(routes.two_round_trips() + HOLD, now)
     }
 
+    fn lacks_current(&self) -> u64 {
+        let current = self.holes.iter().filter(|hole| hole.class == Class::Current);
+        current.fold(0, |sum, hole| sum.saturating_add(count(&hole.seqs)))
+    }
+
     fn cut(&self, peer: Peer, out: &Outbox) -> Cut {
         // The far end's reports come late when a loss begins.
         peer.cut.losing(out.path(self.link).loss.max(self.unacked.loss / 2.0))
@@ -165,12 +191,10 @@ impl Downlink {
             self.quota = (Budget::new(quota as f64, BURST), quota);
         }
         // What goes before a feed must not make new holes in it. So it is little, or the link has room for both.
-        let current = self.holes.iter().filter(|hole| hole.class == Class::Current);
-        let lacks = current.fold(0, |sum: u64, hole| sum.saturating_add(count(&hole.seqs)));
         let (Path { rate, feed_rate, .. }, stream) =
             (out.path(self.link), pass.routes.batches_in(RENEWAL) * pass.routes.batch_bytes() as u64);
         let (is_few, has_room) = (
-            feed_rate == 0 || lacks <= 2 + pass.routes.batches_in(4 * HOLD),
+            feed_rate == 0 || self.lacks_current() <= 2 + pass.routes.batches_in(4 * HOLD),
             feed_rate == 0 || rate.is_none_or(|rate| feed_rate + stream <= rate),
         );
         let mut sent = RangeSet::new();
@@ -209,12 +233,8 @@ impl Downlink {
         }
         if let Room::At(at) = out.room(self.link, priority) {
             // A feed that has given way must not come back to starve the readers that it left behind.
-            let is_urged = out.is_urged(self.link);
-            if self
-                .holes
-                .iter()
-                .any(|hole| hole.class == Class::Expiring || is_urged && hole.class == Class::Current)
-            {
+            let strands = out.is_urged(self.link) && self.lacks_current() > routes.batches_in(10 * HOLD);
+            if strands || self.holes.iter().any(|hole| hole.class == Class::Expiring) {
                 out.urge(self.link);
             }
             self.due = Some(at);
@@ -232,7 +252,7 @@ impl Downlink {
                 }
                 let framed = (busy || routes.is_heavy()) && now >= self.unframed_until;
                 let least = self.least_round_trip(peer, out);
-                if self.unacked.len() >= routes.most_wanted() as usize
+                if self.unacked.len() >= routes.most_standing() as usize
                     || framed && !self.unacked.has_room_for_frames(least, routes, now)
                 {
                     return None;

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 use downlink::{Downlink, Pass};
 use rangemap::RangeSet;
 use rankcast_topology::LinkId;
-use rankcast_wire::{MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time};
+use rankcast_wire::{Counter, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time};
 pub(super) use unacked::least_window;
 
 use super::{
@@ -50,6 +50,10 @@ impl Server {
         }
         let Some(peer) = routes.peer(link) else { return Ok(Vec::new()) };
         let child = self.children.entry(link).or_insert_with(|| Downlink::new(link));
+        if !child.affords(&message, routes, out.now) {
+            out.count(Counter::Throttled, 1);
+            return Ok(Vec::new());
+        }
         let before = RangeSet::from_iter(child.holes.iter().map(|hole| hole.seqs.clone()));
         if let RepairMessage::Cursor(cursor) = message {
             let current = heads.known(routes).held.end.saturating_sub(2 * routes.near_the_head());
