@@ -201,7 +201,7 @@ fn a_node_that_is_late_itself_offers_no_second_copy_and_calls_for_one_only_if_it
 
 fn mesh(format: Format) -> Mesh {
     let mut sample = Sample::new().stream("s", &["a"]);
-    sample.draft.format = format;
+    sample.draft.format = Some(format);
     sample.mesh()
 }
 
