@@ -59,7 +59,7 @@ Several went into one build together, so each row names the scenario whose trace
 | A feed came back while the readers that it had left were still behind, and starved them. | Current holes that wait keep a link urged. | `small-store-behind-half-trunks`: final lag 2.4 s | under 1 s |
 | At 40% loss the first frames had spares for none, as the far end's report was 2 s late. The parent fell back to messages, and one receiver stood still for 30 s. | Spares also follow the answers that were lost. A busy parent gives frames up only after 9 s in vain. | `starved-relays-and-lossy-links`: 12,724 owed and lost, then 5,770 | 0 |
 | A relay that had lost its feed still parked its children's cursors, so batches came in clumps with each heartbeat. | The relay is told whether it is fed. | `reader-returns`: slowest 554 ms | 410 ms |
-| Two honest, full uplinks raced each other twice a second, and 12% of their trunks' bytes came twice. | No probe goes between two queues that both move. | `returning.rs`, two trunks: 356 lost, 254 stale | TWOTRUNKS |
+| Two honest, full uplinks raced each other twice a second, and 12% of their trunks' bytes came twice. | No probe goes between two queues that both move. | `returning.rs`, two trunks: 356 lost, 254 stale | to be measured |
 | A reader at the edge of expiry never reached what its own store held, as that was dropped just ahead of it. | Nothing is dropped ahead of a reader that waits for a hole. | `crowds.rs`: 7,307 lost | at most 6,660, which do not fit |
 
 ## Wrong guesses
@@ -86,4 +86,4 @@ Several went into one build together, so each row names the scenario whose trace
 
 ## What is left
 
-LEFT
+To be written at the end of the round.

@@ -20,6 +20,9 @@ use crate::{
     routes::Routes,
 };
 
+/// Runs that no link will bring, each with who wanted it.
+type Hopeless = Vec<(Owner, Range<Seq>)>;
+
 /// One reader's holes of one class.
 struct Line {
     owner: Owner,
@@ -47,7 +50,7 @@ pub(super) struct Pass<'a> {
     lines: Vec<Line>,
     /// What some link is expected to answer.
     open: RangeSet<Seq>,
-    hopeless: Vec<(Owner, Range<Seq>)>,
+    hopeless: Hopeless,
     probes: &'a mut BTreeMap<Owner, Budget>,
     backlogged: bool,
     choked: bool,
@@ -373,7 +376,7 @@ impl<'a> Pass<'a> {
     }
 
     /// The holes of each link's cursor, and those that have no hope.
-    pub fn finish(self) -> (Vec<Vec<Want>>, Vec<(Owner, Range<Seq>)>) {
+    pub fn finish(self) -> (Vec<Vec<Want>>, Hopeless) {
         let mut wants = Vec::from_iter(self.lines.iter().flat_map(|line| &line.wants));
         wants.sort_by_key(|want| want.until);
         let lives = RangeMap::from_iter(wants.into_iter().map(|want| (want.seqs.clone(), want.until)));

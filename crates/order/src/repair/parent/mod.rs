@@ -3,7 +3,10 @@
 mod downlink;
 mod unacked;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{ControlFlow, Range},
+};
 
 use downlink::{Downlink, Pass};
 use rangemap::RangeSet;
@@ -44,15 +47,15 @@ impl Server {
         heads: &Heads,
         routes: &Routes,
         out: &mut Outbox,
-    ) -> Result<Vec<Range<Seq>>, RepairMessage> {
+    ) -> ControlFlow<Vec<Range<Seq>>, RepairMessage> {
         if !matches!(message, RepairMessage::Cursor(_) | RepairMessage::Ask { .. }) {
-            return Err(message);
+            return ControlFlow::Continue(message);
         }
-        let Some(peer) = routes.peer(link) else { return Ok(Vec::new()) };
+        let Some(peer) = routes.peer(link) else { return ControlFlow::Break(Vec::new()) };
         let child = self.children.entry(link).or_insert_with(|| Downlink::new(link));
         if !child.affords(&message, routes, out.now) {
             out.count(Counter::Throttled, 1);
-            return Ok(Vec::new());
+            return ControlFlow::Break(Vec::new());
         }
         let before = RangeSet::from_iter(child.holes.iter().map(|hole| hole.seqs.clone()));
         if let RepairMessage::Cursor(cursor) = message {
@@ -61,7 +64,9 @@ impl Server {
         } else if let RepairMessage::Ask { ask, framed } = message {
             child.ask(ask, framed, routes, out);
         }
-        Ok(child.holes.iter().flat_map(|hole| before.gaps(&hole.seqs)).take(MAX_HOLES).collect())
+        ControlFlow::Break(
+            child.holes.iter().flat_map(|hole| before.gaps(&hole.seqs)).take(MAX_HOLES).collect(),
+        )
     }
 
     /// A link came up or went down, which ends its cursor.
