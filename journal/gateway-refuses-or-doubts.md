@@ -22,7 +22,7 @@ Sockets are looked at every 20 ms, so without a pause nothing is held. A master 
 
 | option | verdict |
 | --- | --- |
-| The master's gateway remembers (0.6.0, `orphans.rs`) | Fails when it restarts too, or the repeat comes through another. Removed. |
+| The master's gateway remembers (0.6.0, `orphans.rs`) | Fails when it restarts too, or the repeat comes through another. Removed, and then [put back beside the notes](bugs/gateway-takes-itself-for-the-first.md). |
 | The successor reads the last minute of the log | Not built. A log may keep less, and a heavy stream would hold fresh commands up. |
 | Hold the consumer's acknowledgements back | Not built. It stalls commands where another consumer replies too, and goes with the receiver's disk. |
 | Doubt for 60 s after every start | Right, but a first start and each restart would confirm nothing for a minute. |

@@ -17,6 +17,7 @@ use crate::{
     asdu::{Asdu, cause},
     master::MOST_OPEN,
     message::{Answer, CONSUMER, NO_COMMAND, Request, TO_CONFIRM, TO_TERMINATE, Ticket},
+    orphans::Orphans,
     outbox::Failure,
     pace::Pace,
     precedence::TOGETHER,
@@ -47,6 +48,7 @@ pub struct Carrier {
     interrogation_room: Arc<Semaphore>,
     interrogation_turns: Semaphore,
     pace: Mutex<Pace>,
+    orphans: Mutex<Orphans>,
     /// Each with its time to start, and its place in the `room`.
     admitted: mpsc::UnboundedSender<(Command, Duration, OwnedSemaphorePermit)>,
 }
@@ -69,6 +71,7 @@ impl Carrier {
             interrogation_room: Semaphore::new(MOST_INTERROGATIONS).into(),
             interrogation_turns: Semaphore::new(INTERROGATIONS_AT_ONCE),
             pace: Mutex::default(),
+            orphans: Mutex::default(),
             admitted,
         });
         tokio::spawn(carrier.clone().prepare_in_order(commands));
@@ -177,15 +180,24 @@ impl Carrier {
             Answer::Rtu(_) => return command.refuse("the reply is no ticket"),
         };
         let stale_at = *came + self.valid_for;
+        let orphans = || self.orphans.lock().expect("no holder panics");
+        orphans().commit(ticket, asdu, stale_at, clock::now());
         let number = self.send(command, ticket.commit(is_in_log_order), stale_at);
         drop(own);
         let seq = command.numbered(number, stale_at + TO_CONFIRM).await;
         let confirmation = match command.reply(seq, &self.sender.confirmer, stale_at + TO_CONFIRM).await {
             Answer::Rtu(said) if said.is_confirmation() && said.subject() == asdu.subject() => said,
-            Answer::Refused(why) => return command.refuse(&why),
+            Answer::Refused(why) => {
+                orphans().withdraw(ticket);
+                return command.refuse(&why);
+            }
             Answer::InDoubt(why) => return command.doubt(&why),
             _ => return command.doubt("the reply is no confirmation of it"),
         };
+        if orphans().may_own(ticket, &confirmation) {
+            return command
+                .doubt("the RTU's answer may be for an equal command from before its gateway restarted");
+        }
         let is_refused = confirmation.is_negative();
         _ = master.send(confirmation);
         info!("{asdu}: {} by the RTU", if is_refused { "refused" } else { "confirmed" });

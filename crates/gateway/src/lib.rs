@@ -12,6 +12,7 @@ mod connection;
 pub mod master;
 mod message;
 mod notes;
+mod orphans;
 mod outbox;
 mod pace;
 mod precedence;

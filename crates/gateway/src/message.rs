@@ -18,21 +18,24 @@ pub const NEVER: Duration = Duration::from_secs(60);
 /// Why a prepare is refused that is neither a command nor an interrogation.
 pub const NO_COMMAND: &str = "it is no command";
 
-/// How every ticket starts. A master's gateway of release 0.6.0 reads the first half to mean that this one knows
-/// [`Request::CommitInLogOrder`], and doubts answers if the second half changes.
-const TICKET_START: [u8; 8] = *b"log1\0\0\0\0";
+/// How every ticket starts. A master's gateway of release 0.6.0 reads it to mean that this one knows [`Request::CommitInLogOrder`].
+const TICKET_START: [u8; 4] = *b"log1";
 
 /// Random, and good for one command at the process that gave it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(#[serde(with = "hex")] pub [u8; 16]);
 
 impl Ticket {
-    pub fn draw() -> Result<Self, getrandom::Error> {
-        let mut bytes = [0; 16];
-        let (start, rest) = bytes.split_at_mut(TICKET_START.len());
-        start.copy_from_slice(&TICKET_START);
-        getrandom::fill(rest)?;
+    /// Draws one for the process that has drawn this `run`.
+    pub fn draw(run: u32) -> Result<Self, getrandom::Error> {
+        let mut bytes = (u128::from(run) << 64 | u128::from(getrandom::u64()?)).to_be_bytes();
+        bytes[..TICKET_START.len()].copy_from_slice(&TICKET_START);
         Ok(Self(bytes))
+    }
+
+    /// The half that one process's tickets share.
+    pub fn run(&self) -> &[u8] {
+        &self.0[..8]
     }
 
     /// The request that spends it.

@@ -84,7 +84,7 @@ impl Notes {
             let until = until.min(now + NEVER);
             inherited.last_given = inherited.last_given.max(until.saturating_sub(NEVER));
             if let Some(command) = command.filter(|_| now < until) {
-                inherited.unanswered.push((Ticket::draw()?, command, until));
+                inherited.unanswered.push((Ticket::draw(0)?, command, until));
             }
         }
         inherited.unanswered.sort_by_key(|&(_, _, until)| until);

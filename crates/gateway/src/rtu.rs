@@ -35,6 +35,8 @@ const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
 struct Gateway {
     receiver: Endpoint,
     notes: Notes,
+    /// Tells this process's tickets from its predecessors'.
+    run: u32,
     streams: watch::Receiver<Vec<String>>,
     /// A sender is known by its stream and its gateway.
     precedence: Precedence<(String, String)>,
@@ -139,6 +141,7 @@ impl Gateway {
         Ok(Self {
             receiver,
             notes,
+            run: getrandom::u32()?,
             streams,
             precedence: Precedence::new(Instant::now().checked_sub(clock::now().saturating_sub(last_given))),
             subscriber,
@@ -224,7 +227,7 @@ impl Gateway {
                 rtu.expect("no RTU is an obstacle").send(asdu, now);
             }
             (Request::Prepare(command), None) => {
-                self.tickets.prepare(asker, Ticket::draw()?, command, dates);
+                self.tickets.prepare(asker, Ticket::draw(self.run)?, command, dates);
             }
             (Request::Commit(ticket) | Request::CommitInLogOrder(ticket), _) => {
                 let sender = (asker.0.clone(), gateway_of(&batch.publisher).to_owned());

@@ -47,7 +47,7 @@ fn run(seed: u64, faults: f64) -> (u32, u32) {
             let (originator, state) = (random.random_range(1..=2), random.random_range(1..=2));
             let command = Asdu::new(&[46, 1, cause::ACTIVATION, originator, 17, 0, 1, 0, 0, state]).unwrap();
             let (ticket, dates) =
-                (Ticket::draw().unwrap(), Dates { made: boot, arrived: boot + now, valid_for: STEP });
+                (Ticket::draw(0).unwrap(), Dates { made: boot, arrived: boot + now, valid_for: STEP });
             given += 1;
             gateway.tickets.prepare(given, ticket, command.clone(), dates);
             gateway.tickets.commit(given, ticket, None, boot + now).unwrap();

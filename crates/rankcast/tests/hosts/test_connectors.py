@@ -15,12 +15,12 @@ import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import c104
 import pytest
-from grid import LOG, RANKCAST, eventually, sh
+from grid import LOG, RANKCAST, eventually, known_bug, sh
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, TERMINATED, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
@@ -741,23 +741,29 @@ def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone
     assert "receiver-2" in table
 
 
-@pytest.mark.parametrize("also", ["nothing", "the master's", "the receiver's disk", "the notes"])
+MASTERS, DISK, NOTES = "the master's gateway", "the receiver's disk", "the notes"
+
+
+@pytest.mark.parametrize(
+    "also", [[], [MASTERS], [DISK], [NOTES], [MASTERS, DISK], [DISK, NOTES], [MASTERS, DISK, NOTES]], ids=str
+)
 def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands(grid, also):
     plant, master = working_plant(grid)
     rtu = BareRtu(plant)
     master.send(1)
     slow = rtu.take()
-    if also == "the notes":
+    if NOTES in also:
         plant.notes.unlink()
     plant.gateways.pop("rtu").kill()
-    if also == "the receiver's disk":
+    if DISK in also:
         grid.kill("receiver-1")
         shutil.rmtree(grid / "receiver-1/data")
+        (grid / "receiver-1/consumers").unlink(missing_ok=True)
         grid.start("receiver-1")
         eventually("the receiver", lambda: grid.is_live("receiver-1"))
     with (grid / "rtu.log").open("a") as log:
         grid.process([RANKCAST, "gateway", "iec104", *SIDES["rtu"].split()], stderr=log)
-    if also == "the master's":
+    if MASTERS in also:
         plant.restart("master")
         master = BareMaster()
     rtu, earlier = BareRtu(plant), len(plant.log("master"))
@@ -766,12 +772,13 @@ def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands
     rtu.answer(slow, CONFIRMED | NEGATIVE)
     rtu.answer(again, CONFIRMED)
     eventually("its end", lambda: re.search("by the RTU|for an equal command", plant.log("master")[earlier:]))
-    assert "by the RTU" not in plant.log("master")[earlier:]
-    # With the notes, a restart costs no other command its answer. Without, it does so for a minute.
+    with known_bug("the gateway takes itself for the first") if len(also) == 3 else nullcontext():
+        assert "by the RTU" not in plant.log("master")[earlier:]
+    # A restart costs no other command its answer, unless the gateway knows that its notes are lost.
     began = time.monotonic()
     master.send(2)
     rtu.answer(rtu.take(), CONFIRMED)
-    if also == "the notes":
+    if also == [NOTES]:
         eventually("the doubt", lambda: plant.log("master")[earlier:].count("its gateway restarted") == 2)
         time.sleep(began + 64 - time.monotonic())
         # Neither has answered the gateways' tests of its connection.
