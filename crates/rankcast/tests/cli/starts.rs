@@ -61,6 +61,19 @@ fn now_is_not_called_saved_while_the_receiver_cannot_save() {
     grid.fails(&format!("{CONSUME} {WAY_OUT}"), "position is not saved");
 }
 
+#[test]
+fn now_is_not_saved_while_a_fallback_that_may_hold_a_position_is_away() {
+    let (mut grid, consume) = (running(), format!("{CONSUME} --fallback receiver-2"));
+    grid.publish("a b");
+    grid.ok("subscribe receiver-2 --consumer c --exec true --count 1");
+    grid.kill("receiver-2");
+    grid.fails(&format!("{consume} {WAY_OUT}"), "nothing is saved");
+    grid.start("receiver-2");
+    grid.ok(&format!("{consume} {WAY_OUT}"));
+    grid.ok(&format!("{consume} --count 1"));
+    assert_eq!(acted(&grid), "b");
+}
+
 async fn refusal(subscriber: &mut Subscriber) -> String {
     loop {
         match tokio::time::timeout(PATIENCE, subscriber.next()).await.unwrap() {

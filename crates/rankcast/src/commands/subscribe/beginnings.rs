@@ -1,9 +1,12 @@
 //! `--count 0`, which saves where each stream begins, and takes no batch.
 
 use anyhow::{Context, Result};
-use rankcast_client::{Endpoint, Kind, Position, Start, Subscriber};
+use rankcast_client::{Client, Endpoint, Kind, Position, Start, Subscriber};
 
 use super::{position_file::PositionFile, sink};
+
+const ONE_IS_AWAY: &str = "nothing is saved, as a receiver that does not answer may hold the consumer's position, which a \
+    new beginning would pass";
 
 pub async fn save(
     receivers: Vec<Endpoint>,
@@ -14,6 +17,10 @@ pub async fn save(
     let mut plain = Subscriber::new(receivers.clone(), starts.clone());
     let found = beginnings(&mut plain, starts.len(), consumer.is_none()).await?;
     if let Some(name) = consumer {
+        for receiver in &receivers {
+            let asked = async { Client::connect(receiver).await?.consumer(name).await };
+            asked.await.context(ONE_IS_AWAY)?;
+        }
         // A consumer has no `now`, so it is given the numbers that were found. A beginning counts as acknowledged.
         let mut named = Subscriber::new(receivers, found.into_iter().map(Start::At)).named(name);
         beginnings(&mut named, starts.len(), true).await?;
