@@ -268,7 +268,7 @@ async fn a_client_that_reads_ahead_must_hear_when_its_unread_batches_are_expired
     eventually("the order", || {
         grid.run("log expire north --before 2 --yes --all --wait 50s", b"").status.success()
     });
-    while reply().await.ended.is_empty() {}
+    timeout(PATIENCE, async { while reply().await.ended.is_empty() {} }).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -163,6 +163,24 @@ def test_a_folder_that_stalls_holds_back_no_state(grid):
     assert not list(grid.root.glob("box/north-*"))
 
 
+def test_a_batch_that_turns_stale_while_a_rotation_is_noted_is_left_out(grid):
+    grid.init()
+    grid.start()
+    subscribe = [RANKCAST, "subscribe", "receiver-1", "--from=oldest", "--position=at", "--max-age=1500ms"]
+    stalling = os.environ | {"LD_PRELOAD": str(compiled(grid, "stall_a_sync.c"))}
+    (grid / "out").write_text("earlier\n")
+    with (grid / "out").open("a") as out, (grid / "notices").open("w") as notices:
+        grid.process(subscribe, env=stalling, stdout=out, stderr=notices)
+    eventually("a position", (grid / "at").exists)
+    # The first save has ended by then.
+    time.sleep(1)
+    (grid / "out").write_text("")
+    (grid / "stall").touch()
+    grid.publish("first")
+    eventually("its end", lambda: (grid / "at").read_text().endswith("/2\n"))
+    assert (grid / "out").read_text() == "" and "batch 1 is stale" in (grid / "notices").read_text()
+
+
 def test_a_position_is_saved_though_the_folder_has_been_taken_away(grid):
     grid.init()
     grid.start()
