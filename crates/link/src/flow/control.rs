@@ -151,7 +151,7 @@ impl Control {
         }
         let conditions = self.conditions();
         sender.window.update(now, sample, conditions);
-        self.expect(now, has_lost, round_trip);
+        self.expect(now, has_lost, sender.window.base());
         (sender.repeats.loss, sender.repeats.round_trip) =
             (self.expected.0, sender.window.base().max(terms.round_trip + terms.full_exchange()));
 
@@ -173,9 +173,9 @@ impl Control {
         outlook.message_rate = sender.window.rate();
     }
 
-    /// How far the path reorders datagrams. Copies make the neighbour hold packets too, but for under a third of a round trip.
+    /// How far the path reorders datagrams. Copies make the neighbour hold packets too, but for under half a round trip.
     fn jitter(&self) -> Duration {
-        Some(self.reports.far.hold).filter(|&hold| hold > self.least / 3).unwrap_or_default()
+        Some(self.reports.far.hold).filter(|&hold| hold > self.least / 2).unwrap_or_default()
     }
 
     /// Notes the queue that a sample shows. Returns it if it is the first since the line was timed. What was sent before that may
@@ -189,14 +189,15 @@ impl Control {
 
     /// Frames show loss sooner than QUIC does, above all to an end that sends only requests.
     fn expect(&mut self, now: Time, has_lost: bool, round_trip: Duration) {
-        // A late frame counts as lost too. Copies alone are never as late as this.
-        let is_reordered = self.reports.near.hold.max(self.reports.far.hold) > round_trip / 8;
+        // A late frame counts as lost too.
+        let is_reordered = self.reports.near.hold.max(self.reports.far.hold) > round_trip / 2;
         let heavy = self.loss.iter().filter(|loss| loss.share(0.0) >= HEAVY && !is_reordered);
-        let until = now + LATELY.max(16 * round_trip);
+        let memory = 16 * (round_trip + HOST_DELAY);
+        let until = now + LATELY.max(memory);
         self.expected = match (heavy.map(RecentLoss::run).reduce(f64::max), self.expected) {
             (Some(run), _) => (Loss::Heavy(run), until),
             (_, held @ (Loss::Heavy(_), at)) if now < at && !is_reordered => held,
-            _ if has_lost => (Loss::Light, now + 16 * round_trip),
+            _ if has_lost => (Loss::Light, now + memory),
             (_, held @ (Loss::Light, at)) if now < at => held,
             _ => Default::default(),
         };

@@ -337,7 +337,7 @@ impl Estimator {
     }
 
     /// Takes the rate that the far end has found by spacing.
-    fn hear_line(&mut self, now: Time, reported: u32, News { loss, round_trip, .. }: News) {
+    fn hear_line(&mut self, now: Time, reported: u32, News { loss, round_trip, arrivals, .. }: News) {
         let line =
             if reported == u32::MAX { f64::INFINITY } else { (USE * f64::from(reported)).max(LEAST_RATE) };
         let sending = self.mean(round_trip);
@@ -350,12 +350,16 @@ impl Estimator {
         let kept = then.fold(self.known(), |least, &(.., rate)| least.min(rate));
         let is_narrower = match (self.line, self.state) {
             (Some(_), _) => is_proved && line < kept * USE * USE,
-            (None, State::Trial { rate, former: None, .. }) if line > WIDER * rate => {
+            (None, State::Trial { rate, former: None, .. }) if line > rate / USE => {
                 line * ALIKE < self.known() && line < sending.all
             }
             (None, _) => is_proved && line * ALIKE < kept,
         };
-        self.widened.take_if(|(at, _)| now >= *at + MEMORY);
+        // No bucket is so deep that a line would go on delivering several times as much.
+        let delivered = arrivals.map_or(0.0, |far| f64::from(far.delivered));
+        self.widened.take_if(|(at, rate)| {
+            delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY && matches!(self.state, State::Clear)
+        });
         match self.line {
             Some(known) if line > known * ALIKE => {
                 self.widened = self.widened.or((line > known * OUTLIER).then_some((now, known)));

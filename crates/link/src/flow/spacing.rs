@@ -23,7 +23,7 @@ const SPAN: Duration = Duration::from_millis(100);
 /// What has arrived at this end, in bytes a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Arrivals {
-    /// By the closest spacing. It is `u32::MAX` if no limit shows, and 0 if nothing has been timed for a second.
+    /// By the closest spacing. It is `u32::MAX` if no limit shows, and 0 if too little has been timed of late.
     pub line: u32,
     /// The higher mean of the last two spans.
     pub delivered: u32,
@@ -36,8 +36,8 @@ pub(crate) struct Spacing {
     /// When the last datagram came that was long enough to time, and the bytes of shorter ones since.
     pub timed: Time,
     between: usize,
-    /// The rates that the last gaps have shown, and how many there have been.
-    rates: [u32; GAPS],
+    /// The rates that the last gaps have shown with when, and how many there have been.
+    rates: [(Time, u32); GAPS],
     gaps: usize,
     /// When this span began with its bytes so far, and the means of the last two.
     span: (Time, usize),
@@ -68,17 +68,23 @@ impl Spacing {
                 bytes + std::mem::take(&mut self.between),
             );
             let is_instant = gap < RESOLUTION || read.len() >= segment + TIMED_BYTES;
-            self.rates[self.gaps % GAPS] = if is_instant { u32::MAX } else { per_second(bytes, gap) };
+            self.rates[self.gaps % GAPS] =
+                (reached, if is_instant { u32::MAX } else { per_second(bytes, gap) });
             self.gaps += 1;
         }
     }
 
     pub fn arrivals(&self, now: Time) -> Arrivals {
-        let mut rates = self.rates;
+        // On a trickle, a dozen gaps go back to before the fade.
+        let mut rates = self.rates.map(|(at, rate)| if now < at + 12 * SPAN { rate } else { 0 });
         rates.sort_unstable();
-        let (quartile, highest) = (rates[GAPS * 3 / 4], rates[GAPS - 1]);
-        let line = if f64::from(highest) > OUTLIER * f64::from(quartile) { highest } else { quartile };
-        let is_fresh = self.gaps >= GAPS / 2 && now < self.timed + 10 * SPAN;
-        Arrivals { line: if is_fresh { line } else { 0 }, delivered: self.means[0].max(self.means[1]) }
+        let line = match &rates[rates.partition_point(|&rate| rate == 0)..] {
+            fresh @ &[_, _, .., highest] => {
+                let quartile = fresh[fresh.len() * 3 / 4];
+                if f64::from(highest) > OUTLIER * f64::from(quartile) { highest } else { quartile }
+            }
+            _ => 0,
+        };
+        Arrivals { line, delivered: self.means[0].max(self.means[1]) }
     }
 }

@@ -1,0 +1,72 @@
+# A link's rate and its scheduler
+
+This is the link's part of [one flow control](flow-control.md): rules F1 to F4.
+
+## The problem
+
+In 0.6.0 no measured rate governed a link. Traces of the failing scenarios showed why:
+
+| scenario | what the link did after the fade |
+| --- | --- |
+| `fade-of-a-wide-trunk-at-150-ms` | QUIC's window stayed at 47 MB and the pacer at the declared gigabit. It sent 4.2 times the line's capacity in bursts, and used 31% of it. |
+| `short-queue-after-a-long-spell-of-loss` | It sent 13.6 times the capacity, of which 79% were copies, and used 34%. |
+| `long-bursts-on-a-long-trunk` | A loss of 48% read as 75% in samples of 200 frames. The feed was paused, and the window restarted at 40 packets. |
+
+The feed was open-loop, the window was cut while it was unused, and copies bypassed it. Each earlier mend had added a rule to the window
+([long links](long-links.md), [copies](bugs/copies-flood-a-narrowed-link.md)).
+
+A prototype had tried the packet-pair method: the reader reported the closest spacing of its last 24 full datagrams, and the sender kept to 98% of that while it lost much.
+On 32 seeds that took the slowest batch of the two fades from 35.8 and 58.6 s to 4.5 and 6.0 s. It also showed two limits. Without the parent ending a feed that does not fit, the rate
+alone made the median worse (6.5 s against 4.7). And without any window that yields to delay, a live p99 beside a catch-up through an undeclared 85 Mbit/s went from 34 ms to 1,741.
+
+## What was built
+
+| part | what it does | what it replaces |
+| --- | --- | --- |
+| `flow/spacing.rs`, `flow/reports.rs` | The reader times arrivals and counts losses, and says both in its pulses. | |
+| `flow/estimator.rs` | It finds one rate for all bytes, from spacing or else by a trial of loss. | `Drowning`, `Loss`, `Spacing`, `Widening`, `Target`, `Phase` |
+| `flow/scheduler.rs` | It shares that rate among four priorities by start-time fair queueing. | `Pacer` with its floor, `Share` |
+| `flow/gauge.rs` | It tells each lane how much more the link wants. | |
+| `messages/{acks,sender,window}.rs` | QUIC's controller only watches. The link writes a message as it leaves, within a window that follows delay alone. | `Yielding`, `Probe`, `Standing`, `Jitter`, and nine of the gate's atomics |
+
+## Choices
+
+**QUIC has an infinite window.** Three workarounds of 0.6.0 existed because `quinn-proto` sends no acknowledgement or probe while its window is full. With the window outside, they go.
+A message also stays in our queue until it leaves, so its priority holds to the last moment, and the room that lanes see is exact. The price is that resending bypasses the window. It keeps to the window's pace instead.
+
+**Weights, and not a strict order.** The log's refills and gossip are messages of any size, and a strict order would let either stop a feed. Weights of 36, 18, 9 and 1 keep the backlog's tenth of 0.6.0.
+Frames wait in a shared queue and messages on the link's thread. So that neither thread waits for the other, a message whose turn has come may overdraw the bucket by 20 ms.
+
+**Two signals, and two controllers.** We weighed one controller for everything, driven by pulses. Pulses come every 50 ms, and a window that opens to 400 MB/s fills 150 ms of a 14 MB/s queue before the first.
+One driven by QUIC's acknowledgements sees nothing of frames. So spacing and loss set the link's rate, and delay sets the window of messages.
+
+**Loss is counted by gaps in numbers, and not by bytes between two pulses.** Several threads read one link, so a count of bytes at a pulse is off by whatever the slowest thread has yet to read.
+
+## What failed on the way
+
+Each was found by a test of two link ends, in virtual time.
+
+| first form | what happened | now |
+| --- | --- | --- |
+| The closest gap after any datagram | With 2 ms of jitter, a pulse overtook the full datagram before it, and a line of 1 Mbit/s read as unlimited. | Short datagrams only add their bytes. The upper quartile counts, unless the closest gap beats it by 30%. |
+| One send in ten as a true pair | Not built, as a queue shorter than one datagram drops the second, and a rate that was read too low would then stay so. | One datagram in eight goes half a gap early. |
+| Any reported spacing was believed | A link on trial read its own pace as the line's, and kept 106 kB/s for good on a path that lost 10%. | A reading counts only if the link sent faster than that at the time. |
+| A trial's rate from the bytes sent in the epoch | An epoch that began while the link was idle gave 122 kB/s on a path of 35 MB/s. | The far end reports what was delivered, and a trial follows that report upward. |
+| A trial that ended the loss convicted at once | A spell of loss that ended during a trial held 20 Mbit/s to 1.4, and steps of 3% took seconds to undo that. | The loss must return, and end again. |
+| Sending freely between the two trials | Frames lost 9.4% on a queue of 3 ms, against a limit of 3%. | The link first sends twice the trial's rate. |
+| A trial that only eased the loss set a rate | By chance 23% became 15%, and a path of 28 MB/s stayed at 2 for two seconds. | Only a trial that ends the loss sets one. |
+| Twelve runs of loss were enough | In runs of 30, a loss of 45% read as 72%. | Long runs need up to 48, and a trial needs six times the mean gap between runs. |
+| Arrivals counted at once, and losses 200 ms later | Clumps of frames that lost half read as 96%. | The reader reports only arrivals whose gaps it has judged. The gate had never added that count up, so monitors lacked it too. |
+| The window ignored loss | Behind a policer it doubled while 99% was lost, and the link went down. | A round that delivers under a quarter cuts it to four times what arrived. |
+| The window grew with each acknowledgement | Under 2 s of jitter a new session delivered 18 MB in 20 s, against 80. Most single samples are late there. | It grows once a round. |
+| Cuts by the round's least sample | That sample is the round's oldest. Three cuts in a row took 154 packets to 12, and frames waited 26 ms. | One cut, to what the path has just delivered. |
+
+Two more came from real lines (below). A queue of 2 s that had filled before the line was timed drained at only 2%, so the link now pauses once for as long as its first ping waited.
+And frames bring no acknowledgements, so heavy loss on a timed line was never tried. The link now pings while it loses much.
+
+A session whose request for prompt acknowledgements [was lost](lost-ack-frequency.md) had two stable states, and one seed of twenty now fell into the slow one. An end that has never been asked now acknowledges at once anyway.
+
+## QUIC's clock
+
+`quinn-proto` asks for times that never go back. 0.6.0 gave it each packet's time of arrival after a later timeout, and the sorter released packets with the times that they had come at.
+The link now keeps one clock that only rises, and the sorter holds raw datagrams. Round trips for the window still end when the acknowledgement reached the machine. We saw no failure from the old order.
