@@ -62,8 +62,8 @@ class Way(NamedTuple):
     hops: int
     # The time inside relays' lanes.
     mixing: float
-    # The hop that took longest, as its ms and its two ends.
-    longest: tuple[float, str, str]
+    # The hop that took longest, as its ms, its two ends, and what ended it.
+    longest: tuple[float, str, str, str]
 
 
 @dataclass(slots=True)
@@ -71,7 +71,7 @@ class Delivery:
     receiver: str
     step: Step
     handed: float
-    # None unless a feed's frames completed it, and so each relay's before.
+    # None unless a feed had brought some of it.
     way: Way | None
 
 
@@ -89,8 +89,8 @@ class Run:
         self.zero, self.scenario = manifest["zero"], manifest["scenario"]
         self.nodes: dict[str, Line] = {node["name"]: node for node in self.scenario["nodes"]}
         self.usage = {name: list(lines(folder / "nodes" / name / "usage.jsonl")) for name in self.nodes}
-        # By stream, first number, sender and receiver: each time that it was sent.
-        self.sent: dict[tuple[str, int, str, str], list[Step]] = defaultdict(list)
+        # By stream, first number and addressee: each time that a flight was sent.
+        self.sent: dict[tuple[str, int, str], list[Step]] = defaultdict(list)
         # By stream: each flight's first number, when it was closed, and when it was committed.
         self.flights: dict[str, list[tuple[int, float, float]]] = defaultdict(list)
         self.way = cache(self.find_way)
@@ -118,25 +118,28 @@ class Run:
                 closed.append(step.done)
                 continue
             for child in mark["to"]:
-                self.sent[mark["stream"], mark["first"], node, child].append(step)
+                self.sent[mark["stream"], mark["first"], child].append(step)
             if len(flights) < len(closed) and (not flights or mark["first"] > flights[-1][0]):
                 flights.append((mark["first"], closed[len(flights)], step.began))
 
     def find_way(self, stream: str, first: int, step: Step) -> Way | None:
         """The way to the input of this step."""
-        if step.cause != "frames" or step.parent is None:
+        sent = [it for it in self.sent.get((stream, first, step.node), []) if it.done <= step.began]
+        fed = [it for it in sent if it.node == step.parent and step.cause == "frames"]
+        if not sent:
             return None
-        sent = self.sent.get((stream, first, step.parent, step.node), [])
-        before = next((it for it in reversed(sent) if it.done <= step.began), None)
-        if before is None:
-            return None
-        hop = (step.began - before.began, before.node, step.node)
+        # Where the feed's own frames did not complete it, the wait counts from when the first feed left.
+        before = max(fed, key=lambda it: it.done) if fed else min(sent, key=lambda it: it.done)
+        # Frames from one that has sent a relay nothing are a child's call for a dormant feed.
+        others = "a child's call" if self.nodes[step.node]["role"] == "relay" else "another link's frames"
+        ended = others if step.cause == "frames" else f"a {step.cause}"
+        hop = (step.began - before.began, before.node, step.node, "the feed" if fed else ended)
         if self.nodes[before.node]["role"] == "source":
             return Way(1, 0.0, hop)
         way = self.way(stream, first, before)
         return way and Way(way.hops + 1, way.mixing + before.done - before.began, max(way.longest, hop))
 
-    def batches(self, since: float) -> dict[tuple[str, int], Batch]:
+    def batches(self, since: float, until: float) -> dict[tuple[str, int], Batch]:
         due: dict[tuple[str, int], float] = {}
         for stream in self.scenario["streams"]:
             log = list(
@@ -157,7 +160,7 @@ class Run:
             for mark, step in self.marks(receiver):
                 stream, seq = key = mark["stream"], mark.get("seq", 0)
                 at = handed.pop((receiver, stream, seq), None)
-                if at is None or due.get(key, -1) < since:
+                if at is None or not since <= due.get(key, -1) < until:
                     continue
                 flights = self.flights[stream]
                 first, closed, committed = flights[bisect_right(flights, seq, key=lambda it: it[0]) - 1]
@@ -168,8 +171,12 @@ class Run:
     def threads(self, node: str) -> list[Line]:
         return [thread for run in self.usage[node] for thread in run.get("spent", {}).get("threads", [])]
 
+    def span_us(self, node: str) -> int:
+        """How much of the load its figures cover. That is less for a node that was killed."""
+        return max(1, sum(int(run["spent"]["span_us"]) for run in self.usage[node]))
+
     def cores(self, node: str, column: str = "working_us") -> float:
-        return float(sum(thread[column] for thread in self.threads(node)) / 1e6 / self.scenario["duration"])
+        return float(sum(thread[column] for thread in self.threads(node)) / self.span_us(node))
 
     def busiest_thread(self, node: str) -> float:
         """The share of the time in which it was on a core, or waited for one."""
@@ -178,7 +185,7 @@ class Run:
             for thread in self.threads(node)
             if thread["name"] != "audit"
         )
-        return float(max(busy, default=0) / 1e6 / self.scenario["duration"])
+        return float(max(busy, default=0) / self.span_us(node))
 
 
 def limit(run: Run, args: argparse.Namespace) -> list[float]:
@@ -298,7 +305,7 @@ def print_machines(run: Run) -> None:
             rows.append([
                 label, f"{working:.2f} of {cores}", *(f"{share / cores:.0%}" for share in shares),
                 f"{run.busiest_thread(node):.0%}", f"{queued:.2f}",
-                " / ".join(f"{it * 8e-9 / run.scenario['duration']:.1f}" for it in moved),
+                " / ".join(f"{it * 8e-3 / run.span_us(node):.1f}" for it in moved),
                 max(it["max_rss_bytes"] for it in run.usage[node]) // 1_000_000,
             ])  # fmt: skip
     head = [
@@ -358,30 +365,14 @@ def print_last(run: Run, batches: Sequence[Batch]) -> None:
     slowest = groups["the slowest 1%"]
     ways = [d.way for _, _, d in slowest if d.way]
     rows = []
-    for node, count in Counter(way.longest[1] for way in ways).most_common(6):
-        ms = statistics.fmean(way.longest[0] for way in ways if way.longest[1] == node)
-        links = sum(node in link["ends"] for link in run.scenario["links"])
-        rows.append(
-            [
-                node,
-                f"{count / len(slowest):.0%}",
-                ms,
-                links,
-                run.cores(node),
-                f"{run.busiest_thread(node):.0%}",
-            ]
-        )
-    table(
-        [
-            "the slowest 1%'s longest hop began at",
-            "of them",
-            "its ms",
-            "links",
-            "cores",
-            "its busiest thread",
-        ],
-        rows,
-    )
+    kinds = {way: (run.nodes[way.longest[2]]["role"], way.longest[3]) for way in ways}
+    for (role, ended), count in Counter(kinds[way] for way in ways).most_common():
+        hops = [way.longest for way in ways if kinds[way] == (role, ended)]
+        ends = [Counter(hop[end] for hop in hops).most_common(3) for end in (1, 2)]
+        busy = [", ".join(f"{node} ({run.busiest_thread(node):.0%})" for node, _ in it) for it in ends]
+        ms = statistics.fmean(hop[0] for hop in hops)
+        rows.append([f"into a {role}, ended by {ended}", f"{count / len(slowest):.0%}", ms, *busy])
+    table(["the slowest 1%'s longest hop", "of them", "ms", "most from (busiest thread)", "most into"], rows)
     receivers = Counter(d.receiver for _, _, d in slowest)
     worst = (
         f"{name} ({count / len(slowest):.0%}, {run.cores(name):.2f} cores)"
@@ -390,7 +381,7 @@ def print_last(run: Run, batches: Sequence[Batch]) -> None:
     print(f"\nThe slowest 1% fell on {len(receivers)} receivers, and most on {', '.join(worst)}.")
 
     slices: dict[int, list[float]] = defaultdict(list)
-    width = run.scenario["duration"] * 100
+    width = (max(it.due for it in batches) // 50 + 1) * 5
     for ms, batch, _ in every:
         slices[int(batch.due // width)].append(ms)
     ordered = sorted(slices.items())
@@ -411,12 +402,13 @@ def main() -> None:
     parser.add_argument(
         "--since", type=float, default=0, help="leave out batches that were due before this second"
     )
+    parser.add_argument("--until", type=float, default=float("inf"), help="and from this second on")
     for name, default in (("encode", 10), ("recode", 25), ("decode", 30)):
         parser.add_argument(f"--{name}-us", type=float, default=default, help="from `rankcast bench codec`")
     args = parser.parse_args()
 
     run = Run(args.records)
-    batches = list(run.batches(args.since * 1000).values())
+    batches = list(run.batches(args.since * 1000, args.until * 1000).values())
     if not batches:
         parser.error(f"{args.records} holds no traced delivery; run the lab with --trace")
     dilated = [*lines(args.records / "dilation.jsonl")][-1:]

@@ -10,6 +10,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use crate::PROCESS;
+
 /// One thread's nanoseconds.
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -37,6 +39,8 @@ impl Ledger {
 /// What a process has used while the load ran.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spent {
+    /// How much of the load that covers.
+    pub span_us: u64,
     /// Each thread that has been charged.
     pub threads: Vec<ThreadTime>,
     /// Its datagrams, with IPv4's and UDP's headers.
@@ -69,6 +73,8 @@ pub fn spent() -> Spent {
         disk_us: micros(&ledger.on_disk),
     };
     Spent {
+        span_us: PROCESS.get().map_or(0, |process| process.timeline.loaded_since(process.joined)) as u64
+            / 1000,
         threads: LEDGERS.lock().expect("no holder panics").iter().map(thread).collect(),
         sent_bytes: SENT_BYTES.load(Relaxed),
         received_bytes: RECEIVED_BYTES.load(Relaxed),

@@ -48,6 +48,7 @@ pub struct Machine {
 /// This process, once it has joined.
 struct Process {
     timeline: &'static Timeline,
+    joined: Nanos,
     /// Whether a thread is charged without asking for that.
     is_charged: bool,
     /// With none, each thread has a core of its own.
@@ -65,7 +66,7 @@ pub fn join(timeline: &'static Timeline, machine: Option<Machine>) -> io::Result
     let cores = timeline.shared_cores().or_else(own);
     let card = machine.and_then(|machine| machine.nic_mbit).map(Card::new);
     PROCESS
-        .set(Process { timeline, is_charged: machine.is_some(), cores, card })
+        .set(Process { timeline, joined: timeline.now(), is_charged: machine.is_some(), cores, card })
         .map_err(|_| io::Error::other("time is dilated already"))?;
     let _ = SystemTime::now();
     match timeline::WAS_READ.load(std::sync::atomic::Ordering::Relaxed) {
@@ -77,4 +78,9 @@ pub fn join(timeline: &'static Timeline, machine: Option<Machine>) -> io::Result
 /// Sleeps by the real clock, whether or not time is dilated.
 pub fn sleep_in_real_time(span: Duration) {
     real::sleep(span.as_nanos() as Nanos);
+}
+
+/// The real monotonic clock.
+pub fn real_time() -> Duration {
+    Duration::from_nanos(real::now() as u64)
 }

@@ -199,6 +199,11 @@ impl Timeline {
         (self.marks[0].load(Relaxed)..self.marks[1].load(Relaxed)).contains(&at)
     }
 
+    /// How much of the load has passed since a moment.
+    pub(crate) fn loaded_since(&self, since: Nanos) -> Nanos {
+        (self.now().min(self.marks[1].load(Relaxed)) - since.max(self.marks[0].load(Relaxed))).max(0)
+    }
+
     /// Has all processes that join from now on share so many cores, in place of their machines' own.
     pub fn share_cores(&self, cores: u32) {
         self.cores.set_width(cores);

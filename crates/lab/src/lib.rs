@@ -18,3 +18,5 @@ pub mod scenario;
 pub mod search;
 mod seeded;
 pub mod sim;
+
+pub use rankcast_dilation::real_time;

@@ -5,7 +5,7 @@ use crate::records::{Dilated, Spent};
 
 impl Summary {
     pub(super) fn add_dilation(&mut self, judge: &Judge) {
-        let (hosts, duration) = (&judge.records.dilations, judge.scenario().duration);
+        let hosts = &judge.records.dilations;
         let Some(first) = hosts.first() else { return };
         self.dilation = Some((first.factor * 10.0).round() / 10.0);
         self.charge = hosts.iter().map(|host| host.charge).reduce(f64::min);
@@ -13,9 +13,9 @@ impl Summary {
         self.void = self.late_timer_share > Some(Dilated::MOST_LATE);
         let mut total = 0.0;
         for (node, runs) in &judge.records.usage {
-            let mean = |of: fn(&Spent) -> u64| {
-                runs.iter().flat_map(|it| &it.spent).map(of).sum::<u64>() as f64 / duration
-            };
+            let sum =
+                |of: fn(&Spent) -> u64| runs.iter().flat_map(|it| &it.spent).map(of).sum::<u64>() as f64;
+            let mean = |of| sum(of) * 1e6 / sum(|spent| spent.span_us).max(1.0);
             let cores = mean(|spent| spent.threads.iter().map(|thread| thread.working_us).sum()) / 1e6;
             let gbit = mean(|spent| spent.sent_bytes).max(mean(|spent| spent.received_bytes)) * 8e-9;
             total += cores;

@@ -1,17 +1,12 @@
 //! `rankcast lab`: try a mesh under load, faults and liars, and check the promises.
 
-use std::{
-    cell::Cell,
-    path::PathBuf,
-    process::ExitCode,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use rankcast_lab::{
     check::check,
-    feed,
+    feed, real_time,
     records::Records,
     run::{self, Interrupted, Options},
     scenario::{CampaignKind, Flags, Recipe},
@@ -127,13 +122,15 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
             flags.host_count = options.host.map(|_| options.hosts.len());
             let (recipe, bar) =
                 (Recipe::new(flags)?, progress().with_finish(indicatif::ProgressFinish::AndClear));
-            let logged = Cell::new(Instant::now());
+            let logged = Cell::new(real_time());
             let status = |line| {
-                if !json && bar.is_hidden() && logged.get().elapsed() >= LOG_PERIOD {
-                    logged.set(Instant::now());
+                if !json && bar.is_hidden() && real_time() - logged.get() >= LOG_PERIOD {
+                    logged.set(real_time());
                     eprintln!("{line}");
                 }
                 bar.set_message(line);
+                // It spaces its own drawings by a clock that may be dilated.
+                bar.force_draw();
             };
             let records = run::run(&recipe.scenario(recipe.seed())?, &options, out.clone(), &status)?;
             bar.finish_and_clear();

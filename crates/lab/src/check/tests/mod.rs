@@ -478,7 +478,12 @@ fn a_dilated_run_is_void_if_over_one_in_a_hundred_of_any_hosts_timers_were_late(
     use crate::records::{Dilated, Spent, ThreadTime, Timers};
     let mut records = clean("");
     let thread = ThreadTime { working_us: 75_000_000, ..ThreadTime::default() };
-    let spent = Spent { threads: vec![thread; 2], sent_bytes: 1, received_bytes: 25_000_000_000 };
+    let spent = Spent {
+        span_us: 100_000_000,
+        threads: vec![thread; 2],
+        sent_bytes: 1,
+        received_bytes: 25_000_000_000,
+    };
     records.usage.insert("near".into(), vec![Usage { spent: Some(spent), ..Usage::default() }]);
     let host =
         |fired, late| Dilated { factor: 20.0, charge: 0.5, timers: Timers { fired, tardy: late, late } };
