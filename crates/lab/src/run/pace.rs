@@ -177,7 +177,8 @@ impl Pace {
 
     /// How the run has gone so far, on a host where the load runs from `zero`.
     pub fn record(&self, zero: Micros, scenario: &Scenario) -> Dilated {
-        let factor = self.timeline.mean_factor(zero, zero + micros(scenario.duration));
+        let end = self.timeline.after(Duration::ZERO).clamp(zero + 1, zero + micros(scenario.duration));
+        let factor = self.timeline.mean_factor(zero, end);
         Dilated { factor, charge: self.timeline.charge(), timers: self.timers() }
     }
 
