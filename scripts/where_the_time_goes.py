@@ -368,7 +368,7 @@ def print_last(run: Run, batches: Sequence[Batch]) -> None:
     kinds = {way: (run.nodes[way.longest[2]]["role"], way.longest[3]) for way in ways}
     for (role, ended), count in Counter(kinds[way] for way in ways).most_common():
         hops = [way.longest for way in ways if kinds[way] == (role, ended)]
-        ends = [Counter(hop[end] for hop in hops).most_common(3) for end in (1, 2)]
+        ends = [Counter(str(hop[end]) for hop in hops).most_common(3) for end in (1, 2)]
         busy = [", ".join(f"{node} ({run.busiest_thread(node):.0%})" for node, _ in it) for it in ends]
         ms = statistics.fmean(hop[0] for hop in hops)
         rows.append([f"into a {role}, ended by {ended}", f"{count / len(slowest):.0%}", ms, *busy])

@@ -217,7 +217,8 @@ fn step(before: Timers, total: Timers) -> f64 {
         (_, late) if late > 5.0 * Dilated::MOST_LATE => 2.0,
         (_, late) if late > Dilated::MOST_LATE / 2.0 => 1.3,
         (tardy, _) if tardy > 0.03 => 1.1,
-        // A run that is half-way to being void takes no further risk.
+        // A run that is half-way to being void speeds up only where that is no risk at all.
+        (0.0, _) => 0.9,
         (tardy, _) if tardy < 0.01 && Dilated::late_share(total) < Dilated::MOST_LATE / 2.0 => 0.9,
         _ => 1.0,
     }
@@ -245,8 +246,8 @@ mod tests {
             )
         };
         let (calm, strained) = (Timers::default(), Timers { fired: 9000, tardy: 90, late: 90 });
-        assert!(after(calm, 0, 0) < 1.0);
-        assert_eq!([after(calm, 20, 0), after(strained, 0, 0)], [1.0; 2]);
+        assert!(after(calm, 5, 0) < 1.0 && after(strained, 0, 0) < 1.0);
+        assert_eq!([after(calm, 20, 0), after(strained, 5, 0)], [1.0; 2]);
         assert!([after(calm, 40, 0), after(calm, 6, 6)].iter().all(|&step| step > 1.0));
     }
 
