@@ -81,7 +81,7 @@ The grid's buffers had a dozen separate limits, which came to over 100 GB. The p
 A relay behind a liar, with a receiver that was away for 6 s at 500 batches a second, took 233 MB. With `memory_mb = 100` it took 90, and the receiver caught up as quickly.
 
 **Where a relay does not keep to it.** In [the whole grid](where-the-time-goes.md), no receiver passed its 112 MB, but 11 of 159 honest relays passed their 280, and one took 477. Those were relays that fell behind.
-Repairs that wait for a link are not yet counted: with twelve receivers back from an outage at once, a relay that declared 100 MB took 313. Each sending thread also has the whole share for mail, because it counts a flight once for each link. We have not measured which of the two grew in the grid.
+What waits for a link has a share, but nothing holds it to that. With twelve receivers back from an outage at once, a relay that declared 100 MB took 313, and 215 on capped links. Now that links pull repairs from cursors, it takes 70 and 109. Each sending thread also has the whole share for mail, because it counts a flight once for each link. We have not measured which of the two grew in the grid.
 
 ## The simulator
 

@@ -32,7 +32,7 @@ pub enum Buffer {
     Evidence,
     /// Parcels that a dormant child may call for.
     Offers,
-    /// Messages that wait for a link.
+    /// Messages that wait for a link. This part is only set aside: links hold what their rates and round trips need.
     Links,
 }
 
