@@ -86,10 +86,11 @@ mod tests {
     use crate::aged::REVOKED;
 
     #[test]
-    fn a_seed_serves_every_batch_that_needs_no_writer_and_an_emptied_segment_costs_those_before_it() {
+    fn a_seed_serves_every_batch_that_needs_no_writer_and_an_emptied_segment_costs_only_its_own() {
         let all = BTreeSet::from_iter(REVOKED + 1..=BATCHES);
         assert!(seeds().iter().all(|seed| served(seed) == all), "{:?}", served(&seeds()[0]));
         let rest = served(&[2, 0]);
-        assert!(rest.contains(&(BATCHES / 2)) && !rest.contains(&(REVOKED + 1)), "{rest:?}");
+        let lost = Vec::from_iter(&all - &rest);
+        assert!(rest.contains(&(REVOKED + 1)) && (1..=4).contains(&lost.len()), "{lost:?}");
     }
 }

@@ -36,7 +36,7 @@ static PLACES: LazyLock<Vec<Place>> = LazyLock::new(|| {
             let Some((link, _)) = kind(heard) else { continue };
             let far = tape.me.mesh.neighbour(tape.me.node, link).expect("it came by this link");
             let sender = tape.me.mesh.node_name(far.node);
-            for input in [heard.clone()].into_iter().chain(rare(heard, far.node)) {
+            for input in [heard.clone()].into_iter().chain(rare(heard, far.node)).chain(rare_repairs(heard)) {
                 let places = kinds
                     .entry((tape.me.node, tape.lane, far.role as u8, kind(&input).map(|(_, kind)| kind)))
                     .or_default();
@@ -54,6 +54,20 @@ fn len(input: &Input) -> usize {
     if let Input::Message { bytes, .. } = input { bytes.len() } else { 0 }
 }
 
+/// The same for repair: what a parent seldom says, and what a node at topology format 6 says.
+fn rare_repairs(input: &Input) -> Vec<Input> {
+    let &Input::Message { link, topic: topic @ Topic::Repair, .. } = input else { return Vec::new() };
+    let ask = rankcast_order::message::Ask { keys: vec![(1, 500), (2, 0)], reminder: false, coded: false };
+    let words = [
+        RepairMessage::Ask { ask, framed: true },
+        RepairMessage::Lack(vec![1, 2]),
+        RepairMessage::Lost(vec![1, 2]),
+        RepairMessage::Refused(vec![1..3, 5..9]),
+        RepairMessage::Ping(rankcast_order::message::Serial { track: 0, number: 1 }),
+    ];
+    words.iter().map(|word| Input::Message { link, topic, bytes: encode(word) }).collect()
+}
+
 /// A message that the recording has no occasion for, which `sender` might send in place of this one.
 fn rare(input: &Input, sender: NodeId) -> Option<Input> {
     let &Input::Message { link, topic, ref bytes } = input else { return None };
@@ -69,9 +83,6 @@ fn rare(input: &Input, sender: NodeId) -> Option<Input> {
         Topic::Gossip if let Some(MeshMessage::Call(_)) = decode(bytes) => {
             let (delta, signature) = (mesh.signed().delta_from(mesh.signed()), mesh.signed().signature());
             encode(&MeshMessage::TopologyChange { base: mesh.hash(), delta, signature })
-        }
-        Topic::Repair if let Some(RepairMessage::Batches { header, .. }) = decode(bytes) => {
-            encode(&RepairMessage::Lost(header.peek().ok()?.seqs().collect()))
         }
         Topic::Gossip if let Some(MeshMessage::Hello { .. }) = decode(bytes) => {
             let findings =
