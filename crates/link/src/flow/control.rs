@@ -32,7 +32,7 @@ pub(crate) struct Control {
     /// When the line was timed, until a sample has shown its queue, and when a ping last asked for one.
     timed_at: Option<Time>,
     pinged: Time,
-    /// When the last packet that QUIC has lost was sent, and until when losses are from before the line was timed.
+    /// When the last packet that QUIC has lost was sent, and until when losses are from before a limit was found.
     lost_sent: Time,
     flooded_until: Time,
     /// Outward and inward, with this end's counts that the second has taken.
@@ -128,14 +128,16 @@ impl Control {
             .arrivals
             .map(|far| Arrivals { line: if is_blurred(far.line) { u32::MAX } else { far.line }, ..far });
         let drain = sample.and_then(|sample| self.watch_queue(sample, terms));
+        let was_free = self.estimator.limit().is_none();
         let news =
             News { packets, pulsed, arrivals: far, loss, round_trip, is_queued: !self.queue.is_zero() };
         self.estimator.update(now, gate.scheduler().sent, news);
         gate.scheduler().set_rate(now, self.estimator.rate(), self.estimator.line().is_some());
         drain.into_iter().for_each(|queue| gate.scheduler().pause(now, queue));
         let is_timed = line.is_none() && self.estimator.line().is_some();
-        if is_timed {
-            (self.timed_at, self.flooded_until) = (Some(now), now + round_trip + SETTLED);
+        self.timed_at = self.timed_at.or(is_timed.then_some(now));
+        if was_free && self.estimator.limit().is_some() {
+            self.flooded_until = now + round_trip + SETTLED;
         }
         // Frames are not acknowledged, so they show no queue by themselves.
         if is_timed

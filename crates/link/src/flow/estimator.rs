@@ -350,6 +350,7 @@ impl Estimator {
         let kept = then.fold(self.known(), |least, &(.., rate)| least.min(rate));
         let is_narrower = match (self.line, self.state) {
             (Some(_), _) => is_proved && line < kept * USE * USE,
+            (None, State::Policed { .. }) if self.widened.is_some() => is_proved && line < kept * USE * USE,
             (None, State::Trial { rate, former: None, .. }) if line > rate / USE => {
                 line * ALIKE < self.known() && line < sending.all
             }

@@ -76,6 +76,8 @@ pub(crate) struct Window {
     carries_log: bool,
     phase: Phase,
     size: f64,
+    /// What was in flight in the last round of slow start.
+    uncut: f64,
     /// The round trip with no queue, once there is a sample.
     base: Option<Duration>,
     /// What jitter adds to that while next to nothing is in flight. Under load, each packet waits for the slowest before it.
@@ -102,6 +104,7 @@ impl Window {
             carries_log: terms.carries_log,
             phase: Phase::SlowStart,
             size: 0.0,
+            uncut: 0.0,
             base: None,
             jitter: Duration::ZERO,
             smoothed: Duration::ZERO,
@@ -160,9 +163,7 @@ impl Window {
 
     /// Lets it double again, as what it was cut for has been explained.
     pub fn forget_cuts(&mut self) {
-        if let Phase::Draining { flight, .. } = std::mem::replace(&mut self.phase, Phase::SlowStart) {
-            self.size = self.size.max(flight);
-        }
+        (self.phase, self.size) = (Phase::SlowStart, self.size.max(self.uncut));
     }
 
     /// Takes any acknowledgements.
@@ -225,6 +226,9 @@ impl Window {
         if is_least {
             self.jitter = (7 * self.jitter + last.saturating_sub(self.base()).min(2 * TARGET)) / 8;
         }
+        if matches!(self.phase, Phase::SlowStart) {
+            self.uncut = flight;
+        }
         // A path with no queue shows a flood only as loss. The link's rate takes some tenths of a second to follow that.
         if 4.0 * round.acked < round.first && round.first > 3.0 * PACKETS.1 * self.packet {
             (self.phase, self.size) =
@@ -241,6 +245,7 @@ impl Window {
                 let is_level = 8 * first.abs_diff(round_trip) < first.saturating_sub(empty);
                 if now >= since + LASTING && (is_least || is_level && flight <= 0.7 * then) {
                     self.base = Some(round_trip.saturating_sub(path.far.wait()));
+                    self.uncut = then;
                     return self.forget_cuts();
                 }
                 if is_level || is_least {

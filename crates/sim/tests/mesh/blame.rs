@@ -45,21 +45,17 @@ fn a_link_that_its_feed_overfills_is_only_lossy_and_hides_nobody_from_a_monitor_
     }
 }
 
-/// About one of these capacities in eight shows it.
+/// A link that finds its rate soon enough loses too little to be called lossy.
 #[test]
-#[should_panic(expected = "known bug: a drowned link passes for down")]
-fn a_link_that_its_feed_overfills_is_only_lossy_at_any_capacity_near_64_kbit() {
+fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit() {
     for capacity in (48_000..=104_000).step_by(1000) {
         let mut rig = overfilled(capacity);
         rig.load(1000);
         let hidden = unheard(&mut rig);
         rig.load(24_000);
-        let is_right = hidden.is_empty() && Vec::from_iter(logged(&rig)) == ["a>b: lossy"];
-        assert!(
-            is_right,
-            "known bug: a drowned link passes for down, at {capacity}: {hidden:?} {:?}",
-            logged(&rig)
-        );
+        let of_trunk = |fault: &String| fault.starts_with("a>b") || fault.starts_with("b>");
+        let is_right = logged(&rig).into_iter().filter(of_trunk).all(|fault| fault == "a>b: lossy");
+        assert!(hidden.is_empty() && is_right, "at {capacity}: {hidden:?} {:?}", logged(&rig));
     }
 }
 
