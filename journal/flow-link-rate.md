@@ -70,3 +70,37 @@ A session whose request for prompt acknowledgements [was lost](lost-ack-frequenc
 
 `quinn-proto` asks for times that never go back. 0.6.0 gave it each packet's time of arrival after a later timeout, and the sorter released packets with the times that they had come at.
 The link now keeps one clock that only rises, and the sorter holds raw datagrams. Round trips for the window still end when the acknowledgement reached the machine. We saw no failure from the old order.
+
+## After the first landing
+
+| what was found | cause | mend |
+| --- | --- | --- |
+| [A line that fades again and again](bugs/flapping-lines-go-unused.md) lost batches. | It passed for a token bucket. | A line that delivers over three times as much has widened. |
+| `long-bursts-on-a-long-trunk` failed on 8 seeds of 32. | Copies teach the neighbour to hold packets for a quarter of a round trip. That passed for reordering, which ends the copying. | Only a hold of half a round trip counts. It then failed on 1 of 32. |
+| At 48 kbit/s the line was never timed. | A dozen gaps went back to before the fade. | Gaps count for 1.2 s. |
+
+## Real lines
+
+`scripts/shaped-lines.sh` runs one real link across a router in network namespaces. The feed takes about a third of the line, in flights every 50 ms, and a backlog takes all the room that it is given.
+Figures are means over 20 s, of one run each, with a debug build on a machine whose load was over 100. The kernel had `tbf`, and neither `netem` nor `police`. So the round trips are under a millisecond,
+and the policer is a `tbf` with a queue of one datagram. Offload is `veth`'s own, with a flush timeout of 200 µs.
+
+| line | backlog as | Mbit/s on the line | dropped | the feed's p99, ms | with the first build, where that was worse |
+| --- | --- | --- | --- | --- | --- |
+| 2 Mbit/s | frames | 1.97 | 0% | 20 | |
+| | messages | 1.92 | 2.7% | 58 | |
+| 10 Mbit/s, a bucket of 32 kB | frames | 9.56 | 39% | 48 | |
+| | messages | 10.01 | 0% | 55 | |
+| a policer of 10 Mbit/s | frames | 9.49 | 0.4% | 18 | |
+| | messages | 9.45 | 1.4% | 19 | |
+| 10 Mbit/s, of which others send 4 | frames | 9.97 | 10% | 66 | |
+| | messages | 10.00 | 2.9% | 59 | |
+| 10 Mbit/s, a queue of 2 s | frames | 9.84 | 0% | 20 | a p99 of 1,708 ms |
+| | messages | 10.00 | 0% | 55 | |
+| 20 Mbit/s, receive offload | frames | 19.12 | 1.4% | 40 | 52% dropped, as the line read as 30 |
+| | messages | 20.00 | 0% | 43 | |
+| 100 Mbit/s, receive offload | frames | 94.07 | 0.5% | 37 | |
+| | messages | 100.04 | 0% | 28 | |
+
+The 39% was probably one flood of this load's 60 MB/s, after the link had forgotten that the line was a shaper. It now remembers that while it is policed.
+
