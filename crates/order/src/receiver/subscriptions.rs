@@ -343,7 +343,9 @@ impl Subscriptions {
         // reader that had no tie may have waited for one instead.
         let left = 2 * routes.mesh.retention;
         if clock.tied_for(out.now) >= left {
-            let waiting = self.begun.iter().filter(|it| it.credit > 0).map(|it| it.position.next);
+            // A reader that waits for an earlier batch has left nothing. One that waits for a key may never get it.
+            let waits = |it: &&Subscription| it.credit > 0 && !self.opener.lacks_key;
+            let waiting = self.begun.iter().filter(waits).map(|it| it.position.next);
             self.store.drop_below(waiting.fold(horizon.oldest(), Seq::min), left, out.now);
         }
         while self.store.weight() > routes.store_bytes()
