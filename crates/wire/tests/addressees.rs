@@ -164,6 +164,21 @@ fn an_early_member_of_a_large_group_keeps_its_commands_through_a_renaming_and_an
     assert!(after.receivers(STREAM).all(|id| to.include(id, &after) == Some(true)));
 }
 
+/// The history asks this of receivers that have gone, and takes doubt for a yes.
+#[test]
+fn a_large_group_shows_whether_it_had_a_receiver_that_has_since_been_removed() {
+    let (mut sample, _) = first(Format::Seven, 40);
+    add(&mut sample, "outsider", "outsider");
+    sample.draft.nodes.last_mut().unwrap().groups.clear();
+    let before = sign(&sample, None);
+    let (to, _) = address(&before, "east");
+    let removed = ["x0", "outsider"];
+    sample.draft.nodes.retain(|node| !removed.contains(&&*node.name));
+    let after = sign(&sample, Some(&before));
+    let answers = removed.map(|name| to.include(before.node_named(name).unwrap(), &after));
+    assert_eq!(answers, [Some(true), Some(false)]);
+}
+
 #[test]
 fn an_abandoned_version_that_lingers_puts_no_new_batch_in_doubt() {
     let (sample, base) = first(Format::Six, 1);

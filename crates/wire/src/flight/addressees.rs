@@ -117,7 +117,8 @@ impl Addressees {
         let Some((form, meaning)) = self.parts() else { return Some(true) };
         let badges = meaning.badges.as_chunks().0;
         if self.set_hash().is_some() {
-            return Some(self.badges(topology)?.contains(&topology.badge(receiver)?));
+            let set = self.badges(topology)?;
+            return Some(topology.badge_once_of(receiver).is_some_and(|badge| set.contains(&badge)));
         } else if topology.badge(receiver).is_some_and(|badge| badges.contains(&badge.0)) {
             return Some(true);
         }
