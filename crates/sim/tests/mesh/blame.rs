@@ -1,11 +1,20 @@
 //! Monitors show the fault that there is, and no other.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Event, Topic};
+use rankcast_wire::{
+    Action, Event, Topic,
+    api::{Answer, Delivery, StreamState},
+};
 
 use crate::{rig::Rig, tamper::*};
 
@@ -59,9 +68,23 @@ fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit
     }
 }
 
-/// How many of 100 looks find a receiver `silent` that has started behind so long a round trip, which nothing declares.
-fn silences_behind(round_trip_ms: u64) -> usize {
-    let mut rig = Rig::new(&trunk());
+/// Starts a receiver behind so long a round trip, which nothing declares. Returns how many of 100 looks at its status then
+/// find it `silent`, and how often its subscriber is told so meanwhile. The status changes only every two seconds.
+fn silences_behind(round_trip_ms: u64) -> (usize, usize) {
+    let notices = Arc::new(AtomicUsize::new(0));
+    let counter = notices.clone();
+    let mut rig = rig_with(&trunk(), &["x"], move |honest, _, _| {
+        let counter = counter.clone();
+        tampered(honest, move |lane, input, out| {
+            let earlier = out.io.actions.len();
+            lane.handle(input, out);
+            let is_notice = |action: &&Action| {
+                let Action::Reply(reply) = action else { return false };
+                matches!(reply.answer, Answer::Delivery(Delivery::State(StreamState::Silent)))
+            };
+            counter.fetch_add(out.io.actions[earlier..].iter().filter(is_notice).count(), Relaxed);
+        })
+    });
     // A step would end the session.
     for delay in (50..=round_trip_ms / 2).step_by(50).map(std::time::Duration::from_millis) {
         rig.set("a", "b", Conditions { delay, ..Conditions::default() });
@@ -71,22 +94,29 @@ fn silences_behind(round_trip_ms: u64) -> usize {
     rig.world.kill(rig.id("x"));
     rig.start("x");
     rig.load(15_000);
+    notices.store(0, Relaxed);
     let is_silent = |_: &_| {
         rig.load(100);
         let own = rig.status("x").nodes.into_iter().find(|node| node.name == "x").unwrap();
         own.streams["s"].state == State::Silent
     };
-    (0..100).filter(is_silent).count()
+    ((0..100).filter(is_silent).count(), notices.load(Relaxed))
+}
+
+/// See journal/bugs/mesh-silent-each-second-behind-a-long-way.md.
+#[test]
+#[should_panic(expected = "known bug: silent between two answers")]
+fn a_receiver_that_starts_behind_a_round_trip_of_over_two_and_a_half_seconds_is_not_silent() {
+    assert_eq!(silences_behind(2000), (0, 0));
+    assert_eq!(silences_behind(2600), (0, 0), "known bug: silent between two answers");
 }
 
 /// A head that took 3.1 s was signed within the 3.5 s that `silent` allows, but its nonce has lapsed.
-/// At 2.6 s, four of six seeds show one silence of about 2 s, whose cause has not been traced.
 #[test]
 #[should_panic(expected = "known bug: silent though the source answers in time")]
 fn a_receiver_that_starts_behind_a_round_trip_of_just_over_three_seconds_is_not_silent() {
-    assert_eq!(silences_behind(2400), 0);
-    assert_eq!(silences_behind(2600), 0, "known bug: silent though the source answers in time");
-    assert_eq!(silences_behind(3100), 0, "known bug: silent though the source answers in time");
+    assert_eq!(silences_behind(2400).0, 0);
+    assert_eq!(silences_behind(3100).0, 0, "known bug: silent though the source answers in time");
 }
 
 #[test]
