@@ -67,7 +67,8 @@ fn withheld(link: LinkId) -> Findings {
 }
 
 fn first_report(me: &Identity, findings: Findings) -> Signed<Report> {
-    let report = Report { deployment: me.mesh.deployment, node: me.node, number: 1, findings };
+    let number = Report::next_number(None, me.mesh.version);
+    let report = Report { deployment: me.mesh.deployment, node: me.node, number, findings };
     Verified::sign(report, &me.key).signed().clone()
 }
 
@@ -116,9 +117,15 @@ impl Source {
 
     /// A receiver loses the uplink that feeds it.
     fn lose(&mut self, receiver: usize) {
+        self.complain(receiver, Finding { down: true, ..Finding::default() });
+    }
+
+    /// A receiver reports this of the uplink that feeds it.
+    fn complain(&mut self, receiver: usize, finding: Finding) {
         let receiver = identity(&self.me.mesh, &format!("x{receiver}"));
         let link = self.rota[0].sink(receiver.node).unwrap().feeds[0].link.unwrap();
-        let report = first_report(&receiver, down(&[link]));
+        let report =
+            first_report(&receiver, Findings { links: vec![(link, finding)], ..Findings::default() });
         self.board.offer(&self.me.mesh, link, report, &mut self.out).unwrap();
     }
 }
@@ -157,6 +164,22 @@ fn plans_are_spaced_out_while_links_fail_all_over_and_one_fault_is_mended_at_onc
     source.run(6000);
     source.lose(200);
     assert_eq!(source.run(20), 1);
+}
+
+#[test]
+fn a_streak_of_links_with_false_packets_is_planned_around_ever_more_slowly() {
+    let mut source = Source::new(Format::NEWEST);
+    let mut plans = |receivers: std::ops::Range<usize>| {
+        let accuse = |receiver| {
+            source.complain(receiver, Finding { false_packets: true, ..Finding::default() });
+            source.run(500)
+        };
+        receivers.map(accuse).sum::<usize>()
+    };
+    assert_eq!(plans(0..3), 3);
+    plans(3..40);
+    // The budget alone would allow a plan every two seconds.
+    assert!(matches!(plans(40..120), 4..=6));
 }
 
 #[test]
