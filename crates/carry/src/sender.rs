@@ -116,7 +116,7 @@ impl Sender {
     fn review(&mut self, out: &mut Outbox) {
         let Some(newest) = self.routes.values().max_by_key(|route| route.plan.plan.number) else { return };
         let children = supplied_children(self.routes.values().map(|route| &**route), |_, _| true);
-        self.outlet.feeds.review(&children, &newest.plan.mesh, out);
+        self.outlet.feeds.review(&children, false, &newest.plan.mesh, out);
         if cfg!(debug_assertions) {
             self.outlet.feeds.check();
         }

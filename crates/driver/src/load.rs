@@ -1,13 +1,15 @@
 //! How long work waits for a worker. This is the node's one detector of overload (F13).
 //!
 //! ```text
-//!          a frame is late          one that came since is very late
-//! Prompt ──────────────────▶ Late ───────────────────────────────────▶ Overloaded
-//!    ▲─ on time, or drained ───┘                                           │
-//!    └─────────────────────── none has been late for `CALM` ───────────────┘
+//!          a frame is late        one that came since is very late, and the worker is busy
+//! Prompt ──────────────────▶ Late ────────────────────────────────────────────────────────▶ Overloaded
+//!    ▲──── one is on time ─────┘                                                                │
+//!    └───────────────────────────── it has not been busy for `CALM` ────────────────────────────┘
 //! ```
 //!
-//! As in CoDel, only a standing queue counts. After a stall frames are late too, but only those that came during it.
+//! As in CoDel, only a standing queue counts. After a stall frames are late too, but only those that came during it. A worker
+//! is *busy* if it has under a tenth of its time to spare. One that is not has only waited for a processor, and to leave its
+//! feed would give the machine more work. One that is stays off it, although repair keeps its queue short.
 //!
 //! On a full machine timers are late as well. A node that took late answers for faults would end sessions and search for other
 //! ways, which keeps the machine full. So its patience grows with that *lag*, which no neighbour's word can raise.
@@ -20,7 +22,7 @@ use rankcast_wire::{Time, flow::Load};
 const VERY_LATE: Duration = Duration::from_millis(250);
 /// A worker that has time to spare takes a whole window of repairs sooner than this.
 const LATE: Duration = Duration::from_millis(60);
-/// Repairs may come in a burst after each heartbeat, and those may be a second apart.
+/// At format 6 repairs come in a burst after each heartbeat, and those may be a second apart.
 const CALM: Duration = Duration::from_secs(2);
 /// An idle machine's timers are not as late as this.
 const LEAST_LAG: Duration = Duration::from_millis(5);
@@ -40,8 +42,10 @@ enum State {
 #[derive(Default)]
 pub(crate) struct Detector {
     state: State,
-    /// When it ran out of work, unless it has taken frames since.
-    drained: Option<Time>,
+    /// When it had last saved up a tenth of [`VERY_LATE`] between rounds, and what it has saved since.
+    rested: (Time, Duration),
+    /// When the last round ended.
+    worked: Time,
     /// The latest wake-up in each eighth of the last [`CALM`], the present one first, and when that ends.
     wakes: ([Duration; 8], Time),
     pub lag: Duration,
@@ -50,6 +54,10 @@ pub(crate) struct Detector {
 impl Detector {
     /// Takes a wake-up that was due by `expected`.
     pub fn woke(&mut self, expected: Time, now: Time) {
+        self.rested.1 += now.since(self.worked);
+        if self.rested.1 >= VERY_LATE / 10 {
+            self.rested = (now, Duration::ZERO);
+        }
         let (wakes, ends) = &mut self.wakes;
         wakes[0] = wakes[0].max(now.since(expected));
         if now >= *ends {
@@ -63,36 +71,50 @@ impl Detector {
         }
     }
 
-    /// Takes frames that `reached` the machine then, and whose turn has come `now`. Returns whether they waited in a standing queue.
-    pub fn opened(&mut self, reached: Time, now: Time) -> bool {
-        let wait = now.since(reached);
-        // If the queue was empty before they came, they waited for a processor, and less work would not have helped.
-        let was_idle = self.drained.take().is_some_and(|at| at <= reached);
-        let (stands, state) = match self.state {
-            State::Overloaded { until } if now < until && (wait <= LATE || was_idle) => (false, self.state),
-            State::Overloaded { until } if now < until => (true, State::Overloaded { until: now + CALM }),
-            _ if wait <= LATE => (false, State::Prompt),
-            _ if was_idle => (false, State::Late { since: now }),
-            State::Late { since } if since <= reached && wait > VERY_LATE => {
-                (true, State::Overloaded { until: now + CALM })
+    /// A round has ended.
+    pub fn worked(&mut self, now: Time) {
+        self.worked = now;
+        match self.state {
+            State::Overloaded { .. } if self.is_busy(now) => {
+                self.state = State::Overloaded { until: now + CALM }
             }
-            State::Late { since } => (since <= reached, self.state),
-            State::Prompt | State::Overloaded { .. } => (false, State::Late { since: now }),
-        };
-        self.state = state;
-        stands
+            State::Overloaded { until } if now >= until => self.state = State::Prompt,
+            // No frame says that the queue has gone, unless another comes.
+            State::Late { since } if since < self.rested.0 => self.state = State::Prompt,
+            _ => {}
+        }
     }
 
-    /// The worker has done all that it had read.
-    pub fn drained(&mut self, now: Time) {
-        self.drained = Some(now);
+    /// Takes frames that `reached` the machine then, and whose turn has come `now`. Returns whether they were late, and that was no hiccup.
+    pub fn opened(&mut self, reached: Time, now: Time) -> bool {
+        let wait = now.since(reached);
+        let stands = wait > LATE
+            && match self.state {
+                State::Prompt => false,
+                State::Late { since } => since <= reached,
+                State::Overloaded { .. } => true,
+            };
+        let lasts = !matches!(self.state, State::Late { since } if now.since(since) <= 2 * VERY_LATE);
+        self.state = match self.state {
+            State::Overloaded { .. } => self.state,
+            _ if wait <= LATE => State::Prompt,
+            _ if stands && wait > VERY_LATE && self.is_busy(now) => State::Overloaded { until: now + CALM },
+            State::Late { .. } => self.state,
+            State::Prompt => State::Late { since: now },
+        };
+        stands && lasts || wait.min(self.lag) > LATE
+    }
+
+    fn is_busy(&self, now: Time) -> bool {
+        now.since(self.rested.0) > VERY_LATE
     }
 
     pub fn load(&self, now: Time) -> Load {
         match self.state {
-            State::Late { .. } if self.drained.is_none() => Load::Late,
-            State::Overloaded { until } if now < until => Load::Overloaded,
-            _ => Load::Prompt,
+            State::Overloaded { .. } => Load::Overloaded,
+            State::Late { .. } => Load::Late,
+            State::Prompt if self.is_busy(now) => Load::Busy,
+            State::Prompt => Load::Prompt,
         }
     }
 }
@@ -101,12 +123,17 @@ impl Detector {
 mod tests {
     use super::*;
 
-    /// Whether a worker is overloaded after each of some frames, which come 100 ms apart and wait so long.
-    fn verdicts(waits_ms: &[u64]) -> Vec<bool> {
+    /// Whether a worker is overloaded after each of some frames, which come 100 ms apart and wait so long. It has been idle
+    /// before those that wait under 10 ms, or before all if it only `wakes_late`.
+    fn verdicts(waits_ms: &[u64], wakes_late: bool) -> Vec<bool> {
         let mut detector = Detector::default();
-        let open = |(index, wait): (u64, &u64)| {
-            let now = Time(index * 100_000 + wait * 1000);
+        let open = |(index, &wait): (u64, &u64)| {
+            let now = Time(index * 100_000 + wait * 1000).max(detector.worked);
+            if wakes_late || wait < 10 {
+                detector.woke(now, now);
+            }
             detector.opened(Time(index * 100_000), now);
+            detector.worked(now);
             detector.load(now) == Load::Overloaded
         };
         (0..).zip(waits_ms).map(open).collect()
@@ -114,24 +141,32 @@ mod tests {
 
     #[test]
     fn a_long_queue_that_lasts_is_overload_and_a_stall_is_not() {
-        assert_eq!(verdicts(&[5, 100, 200, 300]), [false, false, false, true]);
-        assert_eq!(verdicts(&[300, 290, 280, 270]), [false, false, false, true]);
-        assert_eq!(verdicts(&[5, 400, 330, 260, 190, 120, 50]), [false; 7]);
+        assert_eq!(verdicts(&[5, 100, 200, 300], false), [false, false, false, true]);
+        assert_eq!(verdicts(&[300, 290, 280, 270], false), [false, false, false, true]);
+        assert_eq!(verdicts(&[5, 400, 330, 260, 190, 120, 50], false), [false; 7]);
     }
 
     #[test]
-    fn a_worker_that_wakes_late_and_then_drains_its_queue_is_not_overloaded() {
-        let mut detector = Detector::default();
-        for second in (0..10).map(|second| Time(second * 1_000_000)) {
-            assert!(!detector.opened(second, second + 2 * VERY_LATE));
-            detector.drained(second + 3 * VERY_LATE);
-        }
+    fn a_worker_that_only_waits_for_a_processor_is_not_overloaded() {
+        assert_eq!(verdicts(&[300; 20], true), [false; 20]);
     }
 
     #[test]
-    fn overload_lasts_from_one_burst_to_the_next_and_then_ends() {
-        let waits = [&[100, 300, 210, 120][..], &[30; 10], &[100], &[5; 21]].concat();
-        assert_eq!(verdicts(&waits), [&[false][..], &[true; 34], &[false]].concat());
+    fn hiccups_are_not_counted_and_a_queue_that_stands_is() {
+        let counted = |waits_ms: &[u64]| {
+            let mut detector = Detector::default();
+            let open = |&(index, wait): &(u64, &u64)| {
+                detector.opened(Time(index * 100_000), Time(index * 100_000 + wait * 1000))
+            };
+            (0..).zip(waits_ms).filter(open).count()
+        };
+        assert_eq!([&[100, 100, 100, 100, 5].repeat(4), &vec![100; 10]].map(|it| counted(it)), [0, 4]);
+    }
+
+    #[test]
+    fn overload_lasts_while_the_worker_is_busy_and_then_ends() {
+        let waits = [&[100, 300, 210, 120][..], &[30; 30], &[5; 21]].concat();
+        assert_eq!(verdicts(&waits, false), [&[false][..], &[true; 53], &[false]].concat());
     }
 
     #[test]

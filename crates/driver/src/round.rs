@@ -94,9 +94,6 @@ impl<O: Clone> Driver<O> {
         self.work_off(host);
         drained &= self.read_mail(host) && self.worker.backlog.is_empty();
         let now = host.now();
-        if drained {
-            self.worker.load.drained(now);
-        }
         if self.ticks.allowed(now, drained) {
             self.worker.tick(now, host);
         }
@@ -104,6 +101,7 @@ impl<O: Clone> Driver<O> {
         if let Some(links) = &mut self.links {
             links.advance(&mut self.worker, host);
         }
+        self.worker.load.worked(host.now());
     }
 
     /// Tells the neighbours that the node is going, so that they need not wait to find out.

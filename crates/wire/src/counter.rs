@@ -35,7 +35,7 @@ counters! {
     // Links and the runtime.
     Stray "stray" "Datagrams that belong to no link, session or lane",
     FramesShed "frames_shed" "Frames dropped by this node, as a link or a thread could not keep up",
-    KeptWaiting "kept_waiting" "Frames that waited over 60 ms for this node in a standing queue, after they had reached its machine",
+    KeptWaiting "kept_waiting" "Frames that waited over 60 ms for this node while that had gone on for half a second, after they had reached its machine",
     Overflowed "overflowed" "Batches of datagrams that the kernel dropped, as this node's socket buffer was full",
     Voided "voided" "Restarts of a log that gave up numbers which a subscriber had yet to pass",
     BadChecksums "bad_checksums" "Datagrams that the kernel dropped, as they were damaged on the way",

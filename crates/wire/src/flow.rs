@@ -105,7 +105,7 @@ impl Gauge for Path {
 pub enum FeedEnd {
     /// It does not fit the link's rate.
     NoRoom,
-    /// The parent has no processor time for it.
+    /// The parent has no processor time for it, or says that its own parent has none.
     NoTime,
     /// It leaves too little of the link to a backlog that would otherwise expire.
     Backlog,
@@ -123,11 +123,13 @@ impl FeedEnd {
 }
 
 /// Whether a lane's thread keeps up with its frames (F13).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Load {
     /// It takes them as they come.
     #[default]
     Prompt,
+    /// It does, but has little time to spare.
+    Busy,
     /// The last ones had to wait for it.
     Late,
     /// They come faster than it can take them.

@@ -37,7 +37,7 @@ enum State {
     /// A usual feed has been `told` to send only notices. Those have `reached` this far.
     Muted { told: Time, reached: Seq },
     /// Its parent `said` so then.
-    Ended { said: Time },
+    Ended { why: FeedEnd, said: Time },
 }
 
 #[derive(Debug, Default)]
@@ -93,23 +93,26 @@ impl Inbound {
     /// Takes a parent's word.
     pub fn hear(&mut self, link: LinkId, ended: Option<FeedEnd>, now: Time) {
         let parent = self.parents.entry(link).or_default();
-        if ended.is_some() {
-            parent.state = State::Ended { said: now };
+        if let Some(why) = ended {
+            parent.state = State::Ended { why, said: now };
             parent.calls.wanted.clear();
         } else if parent.is_ended() {
             parent.state = State::Planned;
         }
     }
 
-    pub fn is_ended(&self, link: LinkId) -> bool {
-        self.parents.get(&link).is_some_and(Parent::is_ended)
+    /// Why the feed of a link has ended, if its parent has said that it has.
+    pub fn ended(&self, link: LinkId) -> Option<FeedEnd> {
+        if let State::Ended { why, .. } = self.parents.get(&link)?.state { Some(why) } else { None }
     }
 
     /// A link has brought a flight or a notice. That ends an old word too, as the one to resume may have been lost.
     pub fn heard(&mut self, link: LinkId, now: Time) {
         let parent = self.parents.entry(link).or_default();
         parent.offers_until = now + LEASE;
-        if matches!(parent.state, State::Ended { said } if now >= said + LAPSE) && parent.declined.is_none() {
+        if matches!(parent.state, State::Ended { said, .. } if now >= said + LAPSE)
+            && parent.declined.is_none()
+        {
             parent.state = State::Planned;
         }
     }
@@ -135,7 +138,7 @@ impl Inbound {
         flights.retain(|&(end, _)| !self.has(end));
         let parent = self.parents.entry(link).or_default();
         // While this node is late itself, so is every way to it.
-        if out.load == Load::Prompt || patience.first.is_zero() || parent.state != State::Planned {
+        if out.load < Load::Late || patience.first.is_zero() || parent.state != State::Planned {
             parent.calls.notice(flights, patience, out.now);
         }
     }

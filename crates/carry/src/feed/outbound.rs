@@ -17,6 +17,8 @@ use crate::format::{Packed, Signal};
 
 /// The longest that a feed stays awake, dismissed or muted with no signal from its child.
 pub const LEASE: Duration = Duration::from_millis(500);
+/// A feed that did not fit is tried again after so long. Each try can fill its link for over a second.
+const RETRY: Duration = Duration::from_secs(15);
 /// A muted feed sends one parcel in so many as a sample, and at most so many bytes a second.
 const SAMPLES: (u8, f64) = (4, 4e5);
 
@@ -43,6 +45,8 @@ enum State {
 #[derive(Debug, Default)]
 struct Child {
     state: State,
+    /// Whether nothing is sent to it. A node that only expects nothing to send still passes on what comes after all.
+    is_cut: bool,
     /// Its last word, and until when that holds.
     declined: Option<(Decline, Time)>,
     /// The most that feeds have lately offered the link, and until when that is remembered.
@@ -64,6 +68,7 @@ pub struct Outbound {
     /// The parked flights that have been called for, which the relay must now mix and [offer](Self::offer).
     pub to_unpark: Vec<Seq>,
     called_until: Time,
+    busy_until: Time,
 }
 
 impl Outbound {
@@ -81,7 +86,7 @@ impl Outbound {
             Signal::Wake => State::Awake { until },
             Signal::Call(flights) if flights.is_empty() => State::Dismissed { until },
             Signal::Call(flights) => {
-                if !child.is_cut() && child.offers.call(link, flights, &mut self.to_unpark, out) {
+                if !child.is_cut && child.offers.call(link, flights, &mut self.to_unpark, out) {
                     self.called_until = until;
                 }
                 if matches!(child.state, State::Awake { .. }) {
@@ -102,23 +107,34 @@ impl Outbound {
     }
 
     /// Ends and resumes feeds. `planned` has the links that plans feed, each with whether this node is supplied for it.
-    pub fn review(&mut self, planned: &BTreeMap<LinkId, bool>, mesh: &Mesh, out: &mut Outbox) {
+    /// While it `lacks_time`, that is what it says of any feed that it does not send, so that the child asks for less at once.
+    pub fn review(
+        &mut self,
+        planned: &BTreeMap<LinkId, bool>,
+        lacks_time: bool,
+        mesh: &Mesh,
+        out: &mut Outbox,
+    ) {
         let (now, speaks) = (out.now, mesh.format >= Format::Seven);
-        let dry = if out.is_overloaded() { FeedEnd::NoTime } else { FeedEnd::Unfed };
+        self.busy_until = if lacks_time { now + LAPSE } else { self.busy_until };
+        let excuse = |why| if now < self.busy_until { FeedEnd::NoTime } else { why };
         planned.keys().for_each(|&link| _ = self.children.entry(link).or_default());
         for (&link, child) in &mut self.children {
             child.declined.take_if(|&mut (_, until)| until <= now);
             let is_declined = child
                 .declined
                 .is_some_and(|(why, _)| why == Decline::Unable || !self.starved.contains(&link));
-            let own = planned
-                .get(&link)
-                .filter(|_| speaks)
-                .and_then(|is_supplied| child.misfit(link, mesh, out).or((!is_supplied).then_some(dry)));
-            let end = if is_declined { Some(FeedEnd::Declined) } else { own };
+            let own = planned.get(&link).filter(|_| speaks).and_then(|is_supplied| {
+                child.misfit(link, out).or((!is_supplied).then_some(excuse(FeedEnd::Unfed)))
+            });
+            let end = if is_declined { Some(excuse(FeedEnd::Declined)) } else { own };
+            child.is_cut = is_declined || matches!(end, Some(FeedEnd::NoRoom | FeedEnd::Backlog));
             if child.end() != end {
                 child.state = end.map_or(State::Planned, State::Ended);
-                out.count(Counter::FeedsEnded, end.is_some_and(FeedEnd::is_shortage).into());
+                out.count(
+                    Counter::FeedsEnded,
+                    u64::from(!is_declined && end.is_some_and(FeedEnd::is_shortage)),
+                );
                 if speaks {
                     Word::Ended(end).say(link, out);
                 }
@@ -128,7 +144,7 @@ impl Outbound {
 
     /// Whether nothing is sent over a link, as its child declines it or the link has no room.
     pub fn is_cut(&self, link: LinkId) -> bool {
-        self.children.get(&link).is_some_and(Child::is_cut)
+        self.children.get(&link).is_some_and(|child| child.is_cut)
     }
 
     /// Those of `children` that are not [cut](Self::is_cut).
@@ -138,14 +154,14 @@ impl Outbound {
 
     /// Whether a usual feed over this link gets every flight.
     pub fn runs(&self, link: LinkId, now: Time) -> bool {
-        self.children.get(&link).is_none_or(|child| !child.is_cut() && !child.is_muted(now))
+        self.children.get(&link).is_none_or(|child| !child.is_cut && !child.is_muted(now))
     }
 
     /// The children that fetch the stream by repair, or would rather.
     pub fn unfed(&self) -> impl Iterator<Item = LinkId> {
         self.children
             .iter()
-            .filter(|(_, child)| child.is_cut() || child.declined.is_some())
+            .filter(|(_, child)| child.is_cut || child.declined.is_some())
             .map(|(&link, _)| link)
     }
 
@@ -194,7 +210,7 @@ impl Outbound {
     ) {
         let is_awaited = self.awaits(link, flight, out.now);
         // A second copy is work, and a shortage of time must not bring more work.
-        if is_awaited || flight.1 != Need::Unlikely || out.load == Load::Prompt {
+        if is_awaited || flight.1 != Need::Unlikely || out.load < Load::Late {
             self.children.entry(link).or_default().offers.keep(
                 (link, delay),
                 self.longest.unwrap_or(Duration::MAX),
@@ -216,7 +232,7 @@ impl Outbound {
         for child in self.children.values() {
             let is_unable = matches!(child.declined, Some((Decline::Unable, _)));
             assert!(child.end() != Some(FeedEnd::Declined) || child.declined.is_some(), "nobody declined it");
-            assert!(!is_unable || child.is_cut(), "a child gets a feed that it cannot take");
+            assert!(!is_unable || child.is_cut, "a child gets a feed that it cannot take");
             assert!(child.end() != Some(FeedEnd::NoRoom) || child.unfit_since.is_some(), "the feed fits");
         }
     }
@@ -231,11 +247,6 @@ impl Child {
         if let State::Ended(why) = self.state { Some(why) } else { None }
     }
 
-    /// A node that expects nothing to send still passes on what comes after all.
-    fn is_cut(&self) -> bool {
-        matches!(self.end(), Some(FeedEnd::Declined | FeedEnd::NoRoom | FeedEnd::Backlog))
-    }
-
     fn is_awake(&self, now: Time) -> bool {
         matches!(self.state, State::Awake { until } if now < until)
     }
@@ -245,11 +256,11 @@ impl Child {
     }
 
     /// Why the link has no room for the feed, if it has none.
-    fn misfit(&mut self, link: LinkId, mesh: &Mesh, out: &Outbox) -> Option<FeedEnd> {
+    fn misfit(&mut self, link: LinkId, out: &Outbox) -> Option<FeedEnd> {
         let (path, now) = (out.path(link), out.now);
         // A feed that has ended offers nothing. It is tried again once its load may have fallen.
         if path.feed_rate >= self.peak.0 || now >= self.peak.1 {
-            self.peak = (path.feed_rate, now + mesh.retention / 2);
+            self.peak = (path.feed_rate, now + RETRY);
         }
         let needs = if self.end().is_some() { self.peak.0 } else { path.feed_rate };
         self.unfit_since =

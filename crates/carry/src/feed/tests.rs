@@ -216,7 +216,7 @@ fn words(
     for _ in 0..10 * seconds {
         let feed_rate = if feeds.is_cut(LIAR) { 0 } else { feed_rate };
         out.gauges.insert(LIAR, Arc::new(Path { rate: Some(1000), feed_rate, ..Path::default() }));
-        feeds.review(&[(LIAR, true), (HONEST, true)].into(), &mesh, out);
+        feeds.review(&[(LIAR, true), (HONEST, true)].into(), false, &mesh, out);
         assert!(!feeds.is_cut(HONEST));
         out.now = out.now + Duration::from_millis(100);
     }
@@ -269,10 +269,10 @@ fn a_child_whose_requests_wait_further_up_is_fed_unless_it_is_unable() {
 fn a_parents_word_ends_only_its_own_feed_and_does_not_excuse_it() {
     let (mut feeds, now) = (Inbound::default(), outbox().now);
     feeds.hear(LIAR, Some(FeedEnd::NoTime), now);
-    assert_eq!([LIAR, HONEST].map(|link| feeds.is_ended(link)), [true, false]);
+    assert_eq!([LIAR, HONEST].map(|link| feeds.ended(link).is_some()), [true, false]);
     assert!(feeds.had_taken(LIAR, Duration::from_secs(1), now) && !feeds.declines());
     feeds.heard(LIAR, now + Duration::from_secs(2));
-    assert!(!feeds.is_ended(LIAR));
+    assert!(feeds.ended(LIAR).is_none());
 }
 
 #[test]

@@ -199,7 +199,7 @@ impl Gate {
 
     /// Whether a link is down, or its parent has ended the feed.
     fn is_over(&self, link: LinkId) -> bool {
-        self.down.contains(&link) || self.feeds.is_ended(link)
+        self.down.contains(&link) || self.feeds.ended(link).is_some()
     }
 
     /// Takes a parent's word. A monitor is told of a shortage beside any charge that follows from it.
@@ -221,6 +221,13 @@ impl Gate {
             .filter_map(|feed| Some((feed.link?, feed)))
             .peekable();
         feeds.peek().is_none() || feeds.any(|(link, feed)| self.supplies(link, feed, now))
+    }
+
+    /// Whether it has no feed, and a usual parent puts that down to a want of processor time.
+    pub fn waits_for_time(&self, now: Time) -> bool {
+        let mut usual =
+            self.newest_routes().flat_map(|route| Feed::usual(&route.feeds)).filter_map(|feed| feed.link);
+        usual.any(|link| self.feeds.ended(link) == Some(FeedEnd::NoTime)) && !self.is_fed(now)
     }
 
     fn grace(&self) -> Duration {

@@ -47,3 +47,19 @@ impl Overload {
         now < self.until
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overload_outlasts_its_charges_and_then_ends() {
+        let (mut overload, mut counters) = (Overload::default(), Counters::default());
+        let stands = |quarter: &u64| {
+            counters.add(Counter::KeptWaiting, (*quarter == 3).into());
+            overload.count(&counters, Time(quarter * 250_000));
+            overload.stands(Time(quarter * 250_000))
+        };
+        assert_eq!((0..100).filter(stands).count(), 60);
+    }
+}
