@@ -156,8 +156,10 @@ impl<'a> Moment<'a> {
 
     /// The rank of the errors that `from` may add on this hop, if the hop works both ways and forwards.
     pub fn errors(&self, from: usize, hop: &Hop) -> Option<u32> {
-        let withholds =
-            |liar: &&Liar| matches!(liar.kind, LieKind::Delay | LieKind::Drop | LieKind::NoStatement);
+        let withholds = |liar: &&Liar| {
+            matches!(liar.kind, LieKind::Delay | LieKind::Drop | LieKind::NoStatement)
+                || liar.kind == LieKind::FalseWord && liar.says.replaces_answers()
+        };
         let open = self.conditions[hop.link].iter().all(usable);
         (open && !self.lies(from, hop.to).any(withholds))
             .then(|| self.lies(from, hop.to).map(|liar| harm(liar)).sum())

@@ -2,9 +2,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use rankcast_carry::{Decline, Parcel, Word};
+use rankcast_order::message::{Class, Cursor, Hole, RepairMessage, Serial, TRACKS};
 use rankcast_topology::StreamId;
-use rankcast_wire::{Action, Outbox, Time, Topic, flow::FeedEnd};
+use rankcast_wire::{
+    Action, Outbox, Seq, Time, Topic, encode,
+    flow::{FeedEnd, Priority},
+    is_repair,
+};
 
 use super::{Relay, choice::is_drawn};
 use crate::scenario::{FalseWord, LieKind};
@@ -24,10 +30,16 @@ impl Words {
                 continue;
             }
             let is_victim = |link| script.lies_to(relay.neighbour(link));
-            let (word, retraction) = words(script.liar.says);
+            let (says, now) = (script.liar.says, out.now);
+            let (topic, word, retraction) = words(says, now);
             out.actions.retain(|action| match action {
-                Action::Message { link, topic: Topic::Feed, .. } => !is_victim(*link),
-                Action::Frames { link, frames, .. } if is_victim(*link) && matches!(word, Word::Ended(_)) => {
+                Action::Message { link, topic: said, .. } if *said == topic => !is_victim(*link),
+                Action::Frames { link, frames, .. } if says.replaces_answers() => {
+                    !(is_victim(*link) && is_repair(&frames[0]))
+                }
+                Action::Frames { link, frames, .. }
+                    if is_victim(*link) && topic == Topic::Feed && says != FalseWord::Unable =>
+                {
                     let header = Parcel::parse(frames).and_then(|parcel| parcel.label.header.peek().ok());
                     header.is_none_or(|header| !is_drawn(relay, index, stream, header.first))
                 }
@@ -38,9 +50,9 @@ impl Words {
                 let flaps = script.liar.every > 0.0;
                 *due = out.now + if flaps { Duration::from_secs_f64(script.liar.every) } else { REPEAT };
                 *is_retracted = flaps && !*is_retracted;
-                let bytes = if *is_retracted { retraction } else { word }.bytes();
+                let bytes = if *is_retracted { retraction } else { word };
                 for &link in relay.up.iter().filter(|&&link| is_victim(link)) {
-                    out.send_bytes(link, Topic::Feed, bytes.clone());
+                    out.send_at(Priority::Control, link, topic, bytes.clone());
                 }
             }
         }
@@ -48,14 +60,27 @@ impl Words {
 }
 
 /// A word, and the one that takes it back.
-fn words(says: FalseWord) -> (Word, Word) {
-    let why = match says {
-        FalseWord::NoTime => FeedEnd::NoTime,
-        FalseWord::NoRoom => FeedEnd::NoRoom,
-        FalseWord::Backlog => FeedEnd::Backlog,
-        FalseWord::Declined => FeedEnd::Declined,
-        FalseWord::Unfed => FeedEnd::Unfed,
-        FalseWord::Unable => return (Word::Declined(Some(Decline::Unable)), Word::Declined(None)),
-    };
-    (Word::Ended(Some(why)), Word::Ended(None))
+fn words(says: FalseWord, now: Time) -> (Topic, Bytes, Bytes) {
+    let ended = |why| (Topic::Feed, Word::Ended(Some(why)).bytes(), Word::Ended(None).bytes());
+    let repair =
+        |message| (Topic::Repair, encode(&message), encode(&RepairMessage::Cursor(Cursor::default())));
+    let all = 1..Seq::MAX;
+    match says {
+        FalseWord::NoTime => ended(FeedEnd::NoTime),
+        FalseWord::NoRoom => ended(FeedEnd::NoRoom),
+        FalseWord::Backlog => ended(FeedEnd::Backlog),
+        FalseWord::Declined => ended(FeedEnd::Declined),
+        FalseWord::Unfed => ended(FeedEnd::Unfed),
+        FalseWord::Unable => {
+            (Topic::Feed, Word::Declined(Some(Decline::Unable)).bytes(), Word::Declined(None).bytes())
+        }
+        FalseWord::Expiring => {
+            let holes = vec![Hole { seqs: all, class: Class::Expiring, life_ms: u16::MAX }];
+            repair(RepairMessage::Cursor(Cursor { holes, busy: true, ..Cursor::default() }))
+        }
+        FalseWord::Refused => repair(RepairMessage::Refused(vec![all])),
+        FalseWord::Ping => {
+            repair(RepairMessage::Ping(Serial { track: (now.0 % TRACKS as u64) as u8, number: now.0 as u32 }))
+        }
+    }
 }

@@ -92,7 +92,7 @@ pub enum LieKind {
     Delay,
     /// Drops data while it answers liveness checks.
     Drop,
-    /// Says what is not so about a feed. If that is an end, it also drops its share of the live flights, and no repair.
+    /// Says what is not so about a feed or a repair. If that is the end of a feed, it also drops its share of the live flights, and no repair.
     FalseWord,
 }
 
@@ -113,6 +113,19 @@ pub enum FalseWord {
     Unfed,
     /// To parents: it cannot take their feeds.
     Unable,
+    /// To parents: it lacks the whole stream, which is about to expire.
+    Expiring,
+    /// To children, in place of every answer: it cannot get any batch.
+    Refused,
+    /// To children, in place of every answer: a ping for them to acknowledge.
+    Ping,
+}
+
+impl FalseWord {
+    /// Whether the liar sends no repair while it says this.
+    pub fn replaces_answers(self) -> bool {
+        matches!(self, Self::Refused | Self::Ping)
+    }
 }
 
 impl LieKind {
