@@ -54,7 +54,8 @@ pub(crate) struct Detector {
 impl Detector {
     /// Takes a wake-up that was due by `expected`.
     pub fn woke(&mut self, expected: Time, now: Time) {
-        self.rested.1 += now.since(self.worked);
+        // Once work is due, to wait for a processor is no rest.
+        self.rested.1 += now.min(expected).since(self.worked);
         if self.rested.1 >= VERY_LATE / 10 {
             self.rested = (now, Duration::ZERO);
         }
