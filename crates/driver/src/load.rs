@@ -44,8 +44,9 @@ pub(crate) struct Detector {
     state: State,
     /// When it had last saved up a tenth of [`VERY_LATE`] between rounds, and what it has saved since.
     rested: (Time, Duration),
-    /// When the last round ended.
+    /// When the last round ended, and when frames last had their turn.
     worked: Time,
+    opened: Time,
     /// The latest wake-up in each eighth of the last [`CALM`], the present one first, and when that ends.
     wakes: ([Duration; 8], Time),
     pub lag: Duration,
@@ -80,8 +81,6 @@ impl Detector {
                 self.state = State::Overloaded { until: now + CALM }
             }
             State::Overloaded { until } if now >= until => self.state = State::Prompt,
-            // No frame says that the queue has gone, unless another comes.
-            State::Late { since } if since < self.rested.0 => self.state = State::Prompt,
             _ => {}
         }
     }
@@ -95,11 +94,15 @@ impl Detector {
                 State::Late { since } => since <= reached,
                 State::Overloaded { .. } => true,
             };
+        // Frames that have waited through a whole round show a want of time too, as when threads share a core.
+        let piles_up = stands && (self.is_busy(now) || reached <= self.worked);
+        self.opened = now;
         let lasts = !matches!(self.state, State::Late { since } if now.since(since) <= 2 * VERY_LATE);
         self.state = match self.state {
+            State::Overloaded { .. } if piles_up => State::Overloaded { until: now + CALM },
             State::Overloaded { .. } => self.state,
             _ if wait <= LATE => State::Prompt,
-            _ if stands && wait > VERY_LATE && self.is_busy(now) => State::Overloaded { until: now + CALM },
+            _ if piles_up && wait > VERY_LATE => State::Overloaded { until: now + CALM },
             State::Late { .. } => self.state,
             State::Prompt => State::Late { since: now },
         };
@@ -113,9 +116,9 @@ impl Detector {
     pub fn load(&self, now: Time) -> Load {
         match self.state {
             State::Overloaded { .. } => Load::Overloaded,
-            State::Late { .. } => Load::Late,
-            State::Prompt if self.is_busy(now) => Load::Busy,
-            State::Prompt => Load::Prompt,
+            State::Late { .. } if self.opened >= self.rested.0 => Load::Late,
+            _ if self.is_busy(now) => Load::Busy,
+            _ => Load::Prompt,
         }
     }
 }
@@ -125,10 +128,11 @@ mod tests {
     use super::*;
 
     /// Whether a worker is overloaded after each of some frames, which come 100 ms apart and wait so long. It has been idle
-    /// before those that wait under 10 ms, or before all if it only `wakes_late`.
+    /// before those that wait under 10 ms, or before all if it only `wakes_late` for frames a second apart.
     fn verdicts(waits_ms: &[u64], wakes_late: bool) -> Vec<bool> {
         let mut detector = Detector::default();
         let open = |(index, &wait): (u64, &u64)| {
+            let index = if wakes_late { 10 * index } else { index };
             let now = Time(index * 100_000 + wait * 1000).max(detector.worked);
             if wakes_late || wait < 10 {
                 detector.woke(now, now);
