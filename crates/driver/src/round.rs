@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Identity, LinkHealth, Time, earliest, flow::HOLD};
+use rankcast_wire::{Identity, LinkHealth, Time, earliest};
 
 use crate::{
     Host, Mail, Placement,
@@ -91,7 +91,7 @@ impl<O: Clone> Driver<O> {
                 Some(len)
             });
         }
-        self.work_off(woke, host);
+        self.work_off(host);
         drained &= self.read_mail(host) && self.worker.backlog.is_empty();
         let now = host.now();
         if self.ticks.allowed(now, drained) {
@@ -120,11 +120,9 @@ impl<O: Clone> Driver<O> {
         Some(len)
     }
 
-    fn work_off(&mut self, woke: Time, host: &mut dyn Host<O>) {
+    fn work_off(&mut self, host: &mut dyn Host<O>) {
         let mut work = 0;
-        // Where a little work takes long, the links must still get their turn.
         while work < ROUND_WORK
-            && (work == 0 || host.now() < woke + HOLD)
             && let Some(entry) = self.worker.backlog.next()
         {
             work += entry.work();

@@ -28,9 +28,6 @@ use crate::{
 /// The batches that a quiet link may draw at once: a few flights.
 const BURST: u64 = 4 * MAX_FLIGHT_GENERATIONS as u64;
 
-/// The answers that a child gets in one pass of a node whose timers are late. Longer passes would cost it its sessions.
-const TURN: usize = MAX_FLIGHT_GENERATIONS / 2;
-
 /// How a child asks.
 enum Dialect {
     Cursor { busy: bool },
@@ -200,7 +197,7 @@ impl Downlink {
             feed_rate == 0 || self.lacks_current() <= 2 + pass.routes.batches_in(4 * HOLD),
             feed_rate == 0 || rate.is_none_or(|rate| feed_rate + stream <= rate),
         );
-        let (mut sent, mut turn) = (RangeSet::new(), 0..TURN);
+        let mut sent = RangeSet::new();
         'holes: for Want { mut seqs, class, .. } in self.holes.clone() {
             let priority = if class == Class::Current && is_few || class == Class::Ahead && has_room {
                 Priority::Current
@@ -213,10 +210,6 @@ impl Downlink {
                 if let Some(run) = sent.get(&seq) {
                     seqs.start = Range::<Seq>::clone(run).end;
                     continue;
-                }
-                if !out.lag.is_zero() && turn.next().is_none() {
-                    self.due = Some(out.now + out.lag.min(HOLD));
-                    break 'holes;
                 }
                 let Some(form) = self.admit(pass, peer, priority, out) else { break 'holes };
                 let answered = self.answer(seq..seqs.end, form, peer, pass, out);
