@@ -104,3 +104,31 @@ and the policer is a `tbf` with a queue of one datagram. Offload is `veth`'s own
 
 The 39% was probably one flood of this load's 60 MB/s, after the link had forgotten that the line was a shaper. It now remembers that while it is policed.
 
+## A slow line that was not there
+
+A test of real nodes stalled for 30 s after a takeover, on loopback, in four runs of four. A burst of the log was followed by single datagrams. The reader's last twelve gaps were then
+all wide, while the sender's last second was still mostly the burst. So links to keepers read as 6 to 80 kB/s, with no loss at all. They then stayed so, since a probe needed a second datagram to be waiting at once.
+Now a line counts only if the link has also lost much or found a queue of 60 ms, and on the log's links only by loss. Probes always go.
+
+## Results
+
+These are from the simulator, with cursors and the parent's ending of feeds, on seeds that nothing was tuned on. The parts landed together, so only the first row shows the link's own gain.
+
+| build | `fade-of-a-wide-trunk-at-150-ms`: the slowest batch, median and worst | `short-queue-after-a-long-spell-of-loss` |
+| --- | --- | --- |
+| 0.6.0, 32 seeds | 4.7 and 35.8 s | 7.9 and 58.6 s |
+| an early build of the link alone, 16 seeds | 6.0 and 10.9 s | 10.2 and 10.9 s |
+| all three, 64 seeds, before the last two mends | 4.5 and 5.8 s | 6.0 and 10.4 s, and the next was 8.2 |
+
+With the link alone, `kill-while-requests-wait-on-a-second-uplink` failed on 11 seeds of 16, as a feed that did not fit went on. With all three it failed on none of 32.
+No trunk went down at any of 57 capacities from 48 to 104 kbit/s. Meshes of ten real nodes at format 6, every other one of 0.6.0, delivered 300 batches whole, also to a receiver that had been stopped.
+
+## What is left
+
+- **The code did not shrink.** The three groups had 2,240 lines and 92 constants, and the target was half. With every new file they have about 2,630 lines and 64 constants, and some of those are pairs, beside a dozen bare numbers.
+  The window went from about 1,060 lines to 380. But the estimator, the gauge and the priorities are new, and credit was not touched.
+- **The estimator is too intricate.** Spacing and trials can each hide the other's evidence, and most of its rules settle that. A reader that reported which datagrams it had timed would let the sender compare their departures and arrivals, and those rules could go.
+- `long-bursts-on-a-long-trunk` still loses batches on about 1 seed in 32. In the one that we traced, trials held the link to 57 to 76% of its rate for 6 s, because late copies looked like a queue. We did not show that this is the cause.
+- Behind a real `tbf` of 2.3 Mbit/s, a stream of 1.6 ended 3 s behind after a fade, and 5.8 s behind a policer. On 0.6.0 a tester saw 0.75 s. Trials cost about a tenth of the line, and the first flood's loss kept spares high. Both were changed afterwards, and not measured again.
+- Only a shaper's rate that has been timed is held steadily. Other policed rates follow a sawtooth between 75 and 125%.
+- If the first datagram after a fade takes longer than a busy link may be silent, the link goes down once. That is at under about 60 kbit/s, on a round trip of a few milliseconds.

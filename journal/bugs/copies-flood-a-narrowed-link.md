@@ -25,7 +25,7 @@ A trial does those three only on a path with a round trip of 100 ms or more.
 With the first form the tester's script lost nothing in 4 of 4 meshes, and offered 1.7 to 2 times the capacity. 
 
 **What is left.** With a queue of 20 ms, the simulated trunk of 150 ms went from 8 seeds of 24 to 1 of 32, and one with a spell of 30 s from 9 of 16 to 1 of 32. Those two were not traced.
-`scenarios/failing/short-queue-after-a-long-spell-of-loss.toml` is the expected failure, in 3 of 64 seeds. On real processes, the last build lost nothing in 4 meshes at 300 ms and 4 at 150 ms, though one lagged 28 s.
+`short-queue-after-a-long-spell-of-loss` was the expected failure, in 3 of 64 seeds. On real processes, the last build lost nothing in 4 meshes at 300 ms and 4 at 150 ms, though one lagged 28 s.
 
 **What failed.** The first form applied the first and third rule at any loss. A trial sometimes blames the window for 5% of random loss, and `undeclared_random_loss_does_not_slow_a_log` then failed.
 Calling copies futile at 60% of 32 packets took `long-bursts-on-a-long-trunk` from 4 seeds of 192 to 8. At 70% of 64 it was 5.
@@ -35,4 +35,6 @@ On short lossy links the rules changed every run, and `heavier-loss-on-a-long-tr
 
 **Tests.** `copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue`, and `scenarios/fade-of-a-wide-trunk-after-heavy-loss.toml`. Without the fix, 3 and 5 of their 24 seeds miss their limits.
 
-**At 150 ms.** A later tester (a model) lost batches in 3 of 30 real meshes, and in none of 19 on 0.5.0. `failing/fade-of-a-wide-trunk-at-150-ms` shows it. We tried restarting the window at every pause, as 0.5.0 does. That took this scenario from 1 failure in 64 seeds to none, but `long-bursts-on-a-long-trunk` from 3 in 96 to 13. So the rule stays.
+**At 150 ms.** A later tester (a model) lost batches in 3 of 30 real meshes, and in none of 19 on 0.5.0. `fade-of-a-wide-trunk-at-150-ms` shows it. We tried restarting the window at every pause, as 0.5.0 does. That took this scenario from 1 failure in 64 seeds to none, but `long-bursts-on-a-long-trunk` from 3 in 96 to 13. So the rule stays.
+
+**Since then,** a [measured rate](../flow-link-rate.md) has replaced these rules, and both scenarios hold.

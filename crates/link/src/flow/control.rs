@@ -46,7 +46,7 @@ impl Control {
     pub fn new(now: Time, terms: &Terms, gate: &Gate) -> Self {
         let (reports, heard, hold, queue, timed_at, pinged, lost_sent, flooded_until, loss, expected) =
             Default::default();
-        let estimator = Estimator::new(now, gate.scheduler().sent, terms.rate(), terms.loss());
+        let estimator = Estimator::new(now, gate.scheduler().sent, terms);
         Self {
             reports,
             estimator,
@@ -129,8 +129,7 @@ impl Control {
             .map(|far| Arrivals { line: if is_blurred(far.line) { u32::MAX } else { far.line }, ..far });
         let drain = sample.and_then(|sample| self.watch_queue(sample, terms));
         let was_free = self.estimator.limit().is_none();
-        let news =
-            News { packets, pulsed, arrivals: far, loss, round_trip, is_queued: !self.queue.is_zero() };
+        let news = News { packets, pulsed, arrivals: far, loss, round_trip, queue: self.queue };
         self.estimator.update(now, gate.scheduler().sent, news);
         gate.scheduler().set_rate(now, self.estimator.rate(), self.estimator.line().is_some());
         drain.into_iter().for_each(|queue| gate.scheduler().pause(now, queue));
@@ -140,12 +139,12 @@ impl Control {
             self.flooded_until = now + round_trip + SETTLED;
         }
         // Frames are not acknowledged, so they show no queue by themselves.
-        if is_timed
-            || loss > HEAVY
-                && pulsed.is_some()
-                && now >= self.pinged + round_trip.max(SETTLED)
-                && self.estimator.mean(Duration::ZERO).in_trains > 0.0
-        {
+        let sending = self.estimator.mean(Duration::ZERO);
+        let may_be_full =
+            line.is_none() && far.is_some_and(|far| far.line > 0 && f64::from(far.line) < sending.all);
+        let is_due =
+            pulsed.is_some() && now >= self.pinged + round_trip.max(SETTLED) && sending.in_trains > 0.0;
+        if is_timed || is_due && (loss > HEAVY || may_be_full) {
             (self.pinged, sender.chase) = (now, true);
         }
         if is_reordered || self.estimator.line().is_some() != line.is_some() {

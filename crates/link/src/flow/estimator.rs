@@ -22,6 +22,7 @@ use super::{
     spacing::{GAPS, OUTLIER},
     totals::{Fates, Sent},
 };
+use crate::Terms;
 
 /// No report takes a rate below the least capacity that a topology may declare, in bytes a second.
 pub(super) const LEAST_RATE: f64 = 1_250.0;
@@ -83,8 +84,8 @@ pub(crate) struct News {
     /// The share that has been lost of late.
     pub loss: f64,
     pub round_trip: Duration,
-    /// Whether round trips show a queue.
-    pub is_queued: bool,
+    /// The queue that the last round trip showed.
+    pub queue: Duration,
 }
 
 /// The time over which loss is judged. It begins when fates are of the present rate.
@@ -106,6 +107,8 @@ impl Epoch {
 pub(crate) struct Estimator {
     pub declared_rate: f64,
     declared_loss: f64,
+    /// The log waits for disks, which looks like a queue. Its window deals with a real one.
+    carries_log: bool,
     /// The line's rate by spacing, if it is what limits the link.
     line: Option<f64>,
     /// When the link last sent trains, which would have shown a wider line.
@@ -123,12 +126,14 @@ pub(crate) struct Estimator {
 }
 
 impl Estimator {
-    pub fn new(now: Time, sent: Sent, declared_rate: f64, declared_loss: f64) -> Self {
+    pub fn new(now: Time, sent: Sent, terms: &Terms) -> Self {
+        let (declared_rate, declared_loss, carries_log) = (terms.rate(), terms.loss(), terms.carries_log);
         let (history, epoch) = ([(now, sent, declared_rate)].into(), Epoch::default());
         let (line, widened, state) = (None, None, State::Clear);
         Self {
             declared_rate,
             declared_loss,
+            carries_log,
             line,
             timed: now,
             widened,
@@ -244,7 +249,7 @@ impl Estimator {
         // A line that has been timed and has no queue is not full. And a feed's spares follow its loss, so it yields last.
         let is_timed = news.arrivals.is_some_and(|far| f64::from(far.line) < 2.0 * former)
             && matches!(self.state, State::Clear)
-            && !news.is_queued;
+            && news.queue.is_zero();
         let mean = self.mean(Duration::ZERO);
         let can_yield = mean.feed < TRIAL * mean.all && sending.all > 8.0 * LEAST_RATE && !is_timed;
         let is_accused = is_heavy
@@ -337,13 +342,16 @@ impl Estimator {
     }
 
     /// Takes the rate that the far end has found by spacing.
-    fn hear_line(&mut self, now: Time, reported: u32, News { loss, round_trip, arrivals, .. }: News) {
+    fn hear_line(&mut self, now: Time, reported: u32, News { loss, round_trip, arrivals, queue, .. }: News) {
         let line =
             if reported == u32::MAX { f64::INFINITY } else { (USE * f64::from(reported)).max(LEAST_RATE) };
         let sending = self.mean(round_trip);
         // Datagrams that left apart arrive apart, and a limit that costs nothing is not worth its timers.
-        let is_proved = sending.in_trains > sending.all / 2.0
-            && (sending.all * ALIKE > line || loss > heavy(self.declared_loss));
+        // Those of a burst may have left the far end's memory too. A line that was really overfilled has lost or queued some.
+        let is_overfilled =
+            sending.all * ALIKE > line && (self.line.is_some() || queue > SETTLED / 4 && !self.carries_log);
+        let is_proved =
+            sending.in_trains > sending.all / 2.0 && (is_overfilled || loss > heavy(self.declared_loss));
         // The pace that the link itself kept, while it sent what was timed, says nothing of the line.
         let timed = round_trip + Duration::from_secs_f64((GAPS * 1500) as f64 / line).min(SPAN) + SETTLED / 2;
         let then = self.history.range(self.index(now, timed)..=self.index(now, round_trip));

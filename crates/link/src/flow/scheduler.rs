@@ -192,7 +192,7 @@ impl Scheduler {
         let (is_timed, mut paid) = (bytes >= datagrams.max(1) * TIMED_BYTES, bytes);
         if let Some((count, owed)) = self.probe.as_mut().filter(|_| is_timed) {
             *count = (*count + 1) % PROBES;
-            let deferred = if *count == 0 && wait { bytes / 2 } else { 0 };
+            let deferred = if *count == 0 { bytes / 2 } else { 0 };
             paid = bytes - deferred + std::mem::replace(owed, deferred);
         }
         self.bucket.spend(now, paid, wait);

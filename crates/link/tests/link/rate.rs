@@ -263,3 +263,16 @@ fn at_format_6_pulses_are_as_long_as_ever_and_a_drowned_link_still_slows_down() 
         pair.ends.iter().flat_map(|end| &end.sent).filter(|datagram| datagram.starts_with(&[1, 2]));
     assert!(pulses.all(|pulse| [33, 1472].contains(&pulse.len())));
 }
+
+#[test]
+fn a_burst_and_then_single_datagrams_do_not_pass_for_a_slow_line() {
+    for carries_log in [false, true] {
+        let (mut pair, gauge) = link(1, |terms| terms.carries_log = carries_log);
+        for step in 0..200 {
+            let bytes = if step % 50 == 0 { 200_000 } else { 600 };
+            assert!(pair.send(0, LANE, Topic::Log, vec![0; bytes]));
+            pair.run(ms(30));
+            assert_eq!(gauge.path().rate, None, "at step {step}");
+        }
+    }
+}
