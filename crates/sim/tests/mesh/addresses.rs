@@ -365,3 +365,37 @@ fn receivers_beyond_a_fork_fetch_a_large_group_and_take_just_their_own_commands(
         assert_eq!(grid.read(near), ["Batch"; 5]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: the link stays down")]
+fn a_receiver_beyond_a_fork_is_served_by_an_uplink_that_has_a_new_key() {
+    for key in ["r", "new"] {
+        let common = sample(Format::Seven);
+        let mut west = common.clone().receiver("west", &["r"]);
+        west.draft.nodes.iter_mut().find(|it| it.name == "r").unwrap().key =
+            Sample::key(key).public().to_string();
+        let east = common.clone().receiver("east", &["r"]).after(&common.mesh());
+        let mut grid = Grid::new(common.mesh());
+        let (relay, x) = (grid.id("r"), grid.id("x"));
+        grid.world.kill(x);
+        // Its machine is replaced, so it cannot answer with its earlier key.
+        grid.world.kill(relay);
+        let west = west.after(&common.mesh());
+        grid.world.install(relay, Sample::key(key), west.clone());
+        grid.world.start(relay);
+        let topology = encode(west.signed());
+        for node in ["s", "y"] {
+            let apply = Request::Apply { ticket: 0, topology: topology.clone() };
+            grid.world.request(grid.id(node), Lane::Mesh, apply);
+        }
+        grid.wait(5);
+        grid.world.install(x, Sample::key("x"), east);
+        grid.world.start(x);
+        grid.wait(5);
+        assert!(grid.is_committed("s", 1, &[], None));
+        assert_eq!(grid.read(grid.id("y")), ["Batch"]);
+        let is_served = grid.read(x) == ["Batch"];
+        assert!(is_served || key == "new");
+        assert!(is_served, "known bug: the link stays down");
+    }
+}
