@@ -88,10 +88,6 @@ impl Prefetch {
         self.run = self.run.min(ahead);
     }
 
-    pub fn is_expiring(&self, now: Time) -> bool {
-        matches!(self.risk, Risk::Expiring { at } if now < at + ASK_LIFE)
-    }
-
     /// The class of a backlog at `position`, which is `timely` or not, and whose client `waits` for a batch or does not.
     pub fn backlog(
         &mut self,

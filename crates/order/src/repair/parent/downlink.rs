@@ -233,7 +233,7 @@ impl Downlink {
         }
         if let Room::At(at) = out.room(self.link, priority) {
             // A feed that has given way must not come back to starve the readers that it left behind.
-            let strands = out.is_urged(self.link) && self.lacks_current() > routes.batches_in(10 * HOLD);
+            let strands = out.is_urged(self.link) && self.lacks_current() > 0;
             if strands || self.holes.iter().any(|hole| hole.class == Class::Expiring) {
                 out.urge(self.link);
             }
