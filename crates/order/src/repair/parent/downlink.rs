@@ -11,7 +11,7 @@ use rankcast_wire::{
 
 use super::unacked::Unacked;
 use crate::{
-    fetch::{ASK_LIFE, MAX_KEYS, RENEWAL},
+    fetch::{ASK_LIFE, MAX_KEYS},
     frames::Cut,
     message::{Class, Cursor, MAX_HOLES, RepairMessage},
     repair::{
@@ -85,8 +85,7 @@ impl Downlink {
             RepairMessage::Cursor(cursor) => (cursor.holes.len() / Debounce::FEW, usize::MAX),
             _ => return true,
         };
-        let standing =
-            if let Dialect::Keys(keys) = &self.dialect { keys.len() } else { self.unacked.len() / 8 };
+        let standing = if let Dialect::Keys(keys) = &self.dialect { keys.len() } else { self.unacked.len() };
         let burst = 2 * routes.most_standing();
         let work = self
             .work
@@ -191,8 +190,7 @@ impl Downlink {
             self.quota = (Budget::new(quota as f64, BURST), quota);
         }
         // What goes before a feed must not make new holes in it. So it is little, or the link has room for both.
-        let (Path { rate, feed_rate, .. }, stream) =
-            (out.path(self.link), pass.routes.batches_in(RENEWAL) * pass.routes.batch_bytes() as u64);
+        let (Path { rate, feed_rate, .. }, stream) = (out.path(self.link), stream_bytes(pass.routes));
         let (is_few, has_room) = (
             feed_rate == 0 || self.lacks_current() <= 2 + pass.routes.batches_in(4 * HOLD),
             feed_rate == 0 || rate.is_none_or(|rate| feed_rate + stream <= rate),
@@ -244,7 +242,9 @@ impl Downlink {
             Dialect::Keys(keys) => (keys.framed, false),
             &Dialect::Cursor { busy } => {
                 // Messages cost more time than most frames that are lost do.
-                let busy = busy || pass.is_busy;
+                // But spares take room, and a link that barely carries the stream needs few messages.
+                let is_tight = out.path(self.link).rate.is_some_and(|rate| rate < 2 * stream_bytes(routes));
+                let busy = (busy || pass.is_busy) && (!is_tight || out.is_overloaded());
                 let is_in_vain = self.unacked.failing_since.is_some_and(|since| now >= since + 3 * ASK_LIFE);
                 if is_in_vain || !busy && self.unacked.loss > 0.5 {
                     (self.unacked.loss, self.unacked.failing_since) = (0.0, None);
@@ -323,6 +323,11 @@ impl Downlink {
             self.holes.iter().all(|hole| !hole.seqs.is_empty() && !self.unacked.seqs.overlaps(&hole.seqs))
         );
     }
+}
+
+/// What the stream brings in a second.
+fn stream_bytes(routes: &Routes) -> u64 {
+    routes.batches_in(Duration::from_secs(1)) * routes.batch_bytes() as u64
 }
 
 /// The lowest of `seqs` that the store can answer. A link is sent each part once, and the batch if it asks again.
