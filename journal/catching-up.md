@@ -1,5 +1,7 @@
 # Catching up, rebuilt
 
+This is the design up to 0.6.0. [Cursors](flow-cursors.md) replaced its requests and windows.
+
 **The problem.** In 0.3.0 one cut of 8 s on a long, honest path lost 8,772 of 12,000 batches, and 48 of 120 seeds of [the long campaign](simulator.md) failed. Repair's window
 shrank with delay, turning the live feed off was a trap, a relay's cache held a moment, and nothing was cancelled or bounded. [The old design](repair.md) and
 [its frames](recovery.md) have their own files.

@@ -29,16 +29,16 @@ The link:
 
 Repair:
 
-- **F5.** A child has one cursor for each link, stream and class (current or backlog). It says where the child stands, what it lacks, and how much more it will take. Each statement of it replaces the last, so repeating one is harmless and losing one costs only time.
-- **F6.** The parent picks the encoding and the carriage, as it pays for them. A child may demand only coded answers, from an uplink that it has caught lying.
+- **F5.** A child has one cursor for each link and stream. It lists the holes that the child has room for, each with a class, and acknowledges the answers that have come. Each statement of it replaces the last, so repeating one is harmless and losing one costs only time.
+- **F6.** The parent picks the encoding and the carriage, as it pays for them. A child may demand coded answers from an uplink that it has caught lying, and may say that it is busy.
 - **F7.** A cursor may stand ahead of the head. The parent serves it as batches come to exist.
 - **F8.** A cursor that brings nothing moves to another uplink. A parent can only withhold.
-- **F9.** A reader of old batches never takes its receiver off the feed. Only a parent ends a feed, or a child that cannot take it.
+- **F9.** A reader of old batches never takes its receiver off the feed. A child declines its feed only when its foremost reader is behind, or when it cannot take it.
 
 The feed:
 
 - **F10.** A feed is in one named state, at each end of its link.
-- **F11.** The parent ends a feed that does not fit the link's rate, that it has no processor time for, or that leaves under a fifth of the link to a backlog which is past a third of its life. It tells the child, and says which.
+- **F11.** The parent ends a feed that does not fit the link's rate, that it has no processor time for, or while a backlog that is expiring waits for room on the link. A backlog is expiring when it loses ground past half of its life, or past three quarters for a receiver's foremost reader. It tells the child, and says which.
 - **F12.** That word concerns one link. The child turns to its other feeds first, and the word counts against its sender.
 - **F13.** A node has one detector of overload.
 - **F14.** A child returns to a feed after it has been current for 2 s.
@@ -59,14 +59,15 @@ pub struct Path {                                       // Outbox::path(link)
 pub enum Room { Now(usize), At(Time) }                  // Outbox::room(link, priority): the link pulls
 
 // order, between child and parent.
-pub enum Class { Current, Backlog }
-pub struct Cursor { class: Class, from: Seq, holes: Vec<Range<Seq>>, credit: u32, /* life, coded */ }
+pub enum Class { Current, Ahead, Backlog, Expiring }
+pub struct Hole { seqs: Range<Seq>, class: Class, life_ms: u16 }
+pub struct Cursor { holes: Vec<Hole>, acks: [u32; TRACKS], coded: bool, busy: bool }
 
 // wire::flow, between `carry` and `order`. The lanes in `protocol` pass them across.
-pub enum FeedEnd { NoRoom, NoTime, Backlog }            // why a parent has ended a feed
+pub enum FeedEnd { NoRoom, NoTime, Backlog, Declined, Unfed }   // why a parent has ended a feed
 ```
 
-`order` tells `carry` which links serve a backlog that is past a third of its life. `carry` tells `order` which feeds have ended.
+`order` tells every lane, by `Outbox::urge`, on which links an expiring backlog waits. `carry` tells `order` which feeds have ended.
 
 Runs and strips come with the work on cost: a `Run { bytes, segment, opened }` in place of the frames of an input, and
 `Strips { frame_len, buffers }` in place of those of an action. So the scheduler counts frames by length and never looks

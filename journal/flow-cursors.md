@@ -59,8 +59,9 @@ Several went into one build together, so each row names the scenario whose trace
 | A feed came back while the readers that it had left were still behind, and starved them. | Current holes that wait keep a link urged. | `small-store-behind-half-trunks`: final lag 2.4 s | under 1 s |
 | At 40% loss the first frames had spares for none, as the far end's report was 2 s late. The parent fell back to messages, and one receiver stood still for 30 s. | Spares also follow the answers that were lost. A busy parent gives frames up only after 9 s in vain. | `starved-relays-and-lossy-links`: 12,724 owed and lost, then 5,770 | 0 |
 | A relay that had lost its feed still parked its children's cursors, so batches came in clumps with each heartbeat. | The relay is told whether it is fed. | `reader-returns`: slowest 554 ms | 410 ms |
-| Two honest, full uplinks raced each other twice a second, and 12% of their trunks' bytes came twice. | No probe goes between two queues that both move. | `returning.rs`, two trunks: 356 lost, 254 stale | to be measured |
+| Two honest, full uplinks raced each other twice a second, and 12% of their trunks' bytes came twice. | No probe goes between two queues that both move. | `returning.rs`, two trunks: 356 lost, 254 stale | 144 lost of the 180 that cannot fit, 40 stale |
 | A reader at the edge of expiry never reached what its own store held, as that was dropped just ahead of it. | Nothing is dropped ahead of a reader that waits for a hole. | `crowds.rs`: 7,307 lost | at most 6,660, which do not fit |
+| On real processes behind a real line of 2.3 Mbit/s, an end that was 5 ms late took frames, whose spares filled the line. | A link whose rate is under twice the stream's gets messages, unless the parent is overloaded. | 5.2 s and 11.3 s, on a build that also lacked one mend of the rate | slowest 3.6 s after a fade and 6.1 s behind a policer. 0.6.0 took 1.6 and 1.4 s |
 
 ## Wrong guesses
 
@@ -74,6 +75,8 @@ Several went into one build together, so each row names the scenario whose trace
 - **That a hole which was pushed could be asked of any link.** It was often on its way already. It now stays with that link.
 - **That a cursor should stand ahead of an idle stream.** That is a message a second on every hop, for ever. It ends 9 s after the last batch.
 - **That a receiver should stop asking for a refused nonce once it has drawn a newer one.** It changed nothing, and was taken out.
+- **That a receiver whose feeds were ended for a backlog should decline them all, so that they come back together.** They still came back 0.2 s apart.
+  On two full trunks 111 commands were stale, against 40 without it. It is in be6b427c, and was taken out.
 - **That parts help any child.** One with a single uplink can never add them up, and was sent each batch one and a half times.
 
 ## Weighed and not built
@@ -86,4 +89,12 @@ Several went into one build together, so each row names the scenario whose trace
 
 ## What is left
 
-To be written at the end of the round.
+- **The return to a feed that nearly fills its trunks.** The parents resume their feeds a moment apart, so a few batches come short. Their repair
+  takes room from the feed, which makes more come short. Sending that repair behind the feed would make it late too. A cure needs the parents to resume at one
+  agreed number, with the cursor standing up to it. The expected failure is `the_current_one_stays_fresh_behind_two_trunks_that_cannot_carry_both`. It loses no more than cannot fit,
+  and the current reader is fresh for all of the 60 s that the backlog lasts.
+- **A cursor goes no faster than its link's measured rate.** If that is falsely low, batches can expire on a link that has room. See [the link's rate](flow-link-rate.md).
+- **A parent believes a child that calls its backlog expiring.** A liar can so end the feeds of full links above it, which costs others time and no batch.
+  Checking the holes' lag would not help, since a liar can ask for old ones.
+- **The size.** The aim was half of the lines and constants of these groups. The constants fell from 69 to 39, but the lines grew from 2,342 to 3,098, and the adapter adds 125.
+  Nonces kept a fetcher by key of their own, at 643 lines, and loss detection is new. The whole crate went from 10,471 lines and 181 constants to 10,937 and 134.

@@ -1,6 +1,6 @@
 # How repairs find their way
 
-This is the design up to 0.3.0. [Catching up](catching-up.md) has what replaced it.
+This is the design up to 0.3.0. [Catching up](catching-up.md) has what replaced it, and [cursors](flow-cursors.md) replaced that in turn.
 
 ## The problem
 

@@ -48,7 +48,7 @@ heartbeats too. That is the cause of [the deep fades](38-deep-fades.md), whose f
 **What is left.** On c816336, seed 5195 lost 6. The direct link had a queue, so eight requests took the receiver's other uplink, where they waited behind other receivers' for over 2 s. Later
 batches came first by the direct link, and the receiver was killed before it could deliver them. That seed holds on later builds by chance. With the load cut to 16 s, 0 of 236 new seeds failed.
 Choosing among queued links by how long each has lately taken did not help: 146 expired in the mean of 36 seeds, against 145, and two of them lost owed batches.
-The expected failure is `scenarios/failing/kill-while-requests-wait-on-a-second-uplink.toml`, which loses 3 to 15 owed batches in 12 seeds of 64. With no second uplink none does, and with no other receiver 1.
+The expected failure is `scenarios/kill-while-requests-wait-on-a-second-uplink.toml`, which loses 3 to 15 owed batches in 12 seeds of 64. With no second uplink none does, and with no other receiver 1.
 
 **With one uplink,** and the kill at 18 s, 2 seeds of 64 still lost 1 and 17. That was found by varying the scenario, and is another bug, as it needs no second way and no shared link. The faded link has room for repair, but hardly for the live feed.
 The receiver falls behind four or five times in 16 s, and delivers nothing for up to 4 s at a time. A kill in such a stall, for longer than `retention_s`, loses batches that had room.
@@ -61,3 +61,5 @@ We take it that the feed overruns the link each time it comes back, but did not 
 The expected failure was `scenarios/kill-in-a-stall-on-a-faded-link.toml`, at 3 Mbit/s, which fails in 6 seeds of 40.
 
 Later fixes and attempts are in [repair leaves room unused](repair-leaves-room-unused.md).
+
+**Since [cursors](../flow-cursors.md).** A child's holes no longer wait behind another's on a second uplink, and `scenarios/kill-while-requests-wait-on-a-second-uplink.toml` holds.

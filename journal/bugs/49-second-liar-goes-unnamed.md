@@ -14,7 +14,7 @@ relays passed answers back for 1 s. Routes to them ignored dead links. A suspect
 - Turns come at secret times. Each rank of error has extra ones of its own, and four can be saved up. At first they were unconditional, and behind two links of 11 Mbit/s
   the answers made a receiver catch up late in 5 of 16 seeds. Now they are taken only while answers keep within 5% of capped links, and a capped route is doubled only once it has failed.
   That scenario is still late, by up to 2.6 s, in 4 of 48 seeds, where it was in 1 before this fix. That difference seems to be chance: of 150 seeds from 750000, it is late in 5 both now and on df1fb0e.
-  Why it is late has not been found. It is `scenarios/failing/late-catch-up-behind-a-liar-and-narrow-links.toml`.
+  Why it is late has not been found. It is `scenarios/late-catch-up-behind-a-liar-and-narrow-links.toml`, which holds since [cursors](../flow-cursors.md).
 
 **Fix, for the rest.** No inquiry can get past a liar that is the only way, and none can look at every generation: each fetches a generation's packets for each suspect.
 So the errors are removed instead. In format 4 the plan makes the children of a convicted liar decode ([bug 51](51-lasting-cover-and-lies-in-a-store.md)). Below them a

@@ -75,3 +75,5 @@ The rise in long bursts was no regression: on seeds 1 to 96, release 0.5.0 fails
 - A nonce lapses at 3 s. Beyond a round trip of 3.5 s, `silent` is as promised. A second reader (a model) found that this argument leaves out 3 to 3.5 s. A first test of that passed, because its rig put every delay back to 1 ms.
   `a_receiver_that_starts_behind_a_round_trip_of_just_over_three_seconds_is_not_silent` is now an expected failure. No fix was tried.
 - Each stream's queue of answers assumes the whole link. Four streams of mixed sizes behind one link of 0.7 or 1 Mbit/s lost no owed batch in 12 runs, so no bug is shown.
+
+**Since [cursors](../flow-cursors.md).** `kill-while-requests-wait-on-a-second-uplink`, `feed-for-one-starves-another-behind-full-trunks` and `reader-wakes-as-another-rejoins-the-feed` now hold. The queues, windows and cancels that this file describes are gone.

@@ -22,3 +22,5 @@ Other testers found what the first two broke, on real processes. A cure needs sh
 **Tests.** The last four in `order/tests/delivery/crowds.rs`. Three are expected failures, and the other fails with the first attempt.
 
 **Since 0.5.0.** The second is mended, and the first is left only after minutes away, where the current reader must not be late. See [complete or timely](../complete-or-timely.md).
+
+**Since [cursors](../flow-cursors.md).** The parent ends a feed while an expiring backlog waits for the link, and current holes go first. So the current reader stays fresh on a link of undeclared capacity. Behind two full trunks it is still late as the feeds come back.

@@ -119,8 +119,8 @@ fn record() -> Recording {
     siege.world.start(keeper);
     ["x", "y", "z"].into_iter().for_each(|receiver| siege.degrade(receiver, Conditions::default()));
     siege.wait(1200);
-    // A reader that stays gets repairs. One that leaves at once has its requests cancelled, and the uplink says when none
-    // is queued. That comes second, as only the first of each kind becomes a seed, and its answers are thrown away unread.
+    // A reader that stays gets repairs. One that leaves at once withdraws its cursor's
+    // holes. That comes second, as only the first of each kind becomes a seed, and its answers are thrown away unread.
     for stays_ms in [20, 0] {
         let replay = api::Request::Subscribe { ticket: 1, from: api::Start::At(1), credit: 0, timely: false };
         siege.world.request(siege.node("x"), STREAM, replay);
