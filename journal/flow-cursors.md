@@ -87,8 +87,14 @@ Several went into one build together, so each row names the scenario whose trace
 - **Frames always.** The earlier prototype tried it, and 8 of 173 scenarios failed. Spares take 13% at 1% loss, and some trunks have 11% to spare.
 - **Fair queueing by virtual time.** Shares of the window, and turns by the oldest hole, need no state of their own.
 
+## What was run
+
+Each of the five scenarios that moved or came in holds on its once failing seed. The sweeps of 64 new seeds were **not run**, for lack of time on a shared machine.
+`kill-while-requests-wait`, `late-catch-up` and `overload-stays-on-repair` ran 8 new seeds on an earlier build, and all held. The long campaign held on every one of at least 158 new seeds from 5001 on, on the build of 06:54.
+
 ## What is left
 
+- **Two scenarios pass their limits on latency.** See [that bug](bugs/flow-two-scenarios-pass-their-latency-limits.md).
 - **The return to a feed that nearly fills its trunks.** The parents resume their feeds a moment apart, so a few batches come short. Their repair
   takes room from the feed, which makes more come short. Sending that repair behind the feed would make it late too. A cure needs the parents to resume at one
   agreed number, with the cursor standing up to it. The expected failure is `the_current_one_stays_fresh_behind_two_trunks_that_cannot_carry_both`. It loses no more than cannot fit,
