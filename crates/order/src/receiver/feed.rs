@@ -36,6 +36,8 @@ pub(super) struct Merge {
     state: State,
     /// How many batches it lacks, if that is few enough to matter, and when they are next counted.
     lacks: (Option<u64>, Time),
+    /// The first of them, and since when it has been the first.
+    first: (Seq, Time),
     /// Since when it has lacked too many.
     short_since: Option<Time>,
     /// When it last went without the feed.
@@ -51,13 +53,16 @@ impl Merge {
         !matches!(self.state, State::Declining { .. })
     }
 
-    /// A batch has come, `live` or by repair.
+    /// A batch has come, `live` or by repair. Repair that leaves the first hole open brings delivery no nearer.
     pub fn arrive(&mut self, live: bool, now: Time) {
+        let helps = !live && now < self.first.1 + 2 * ASK_LIFE;
         match &mut self.state {
             State::StandingIn { at } if live => *at = now,
-            State::StandingIn { .. } => self.state = State::Declining { until: now + CALM, since: now },
-            State::Declining { since, .. } if !live => *since = now,
-            State::Declining { .. } | State::Taking => {}
+            State::StandingIn { .. } if helps => {
+                self.state = State::Declining { until: now + CALM, since: now }
+            }
+            State::Declining { since, .. } if helps => *since = now,
+            _ => {}
         }
     }
 
@@ -65,7 +70,7 @@ impl Merge {
     /// A receiver that `must_leave` the feed does so whatever it lacks.
     pub fn update(
         &mut self,
-        mut missing: impl Iterator<Item = Range<Seq>>,
+        missing: impl Iterator<Item = Range<Seq>>,
         must_leave: bool,
         expected: bool,
         routes: &Routes,
@@ -78,6 +83,9 @@ impl Merge {
         let most = in_flight + if is_off { routes.batches_in(HEARTBEAT) } else { 0 };
         // A backlog may have thousands of runs, so they are counted seldom, and no further than matters.
         if now >= self.lacks.1 {
+            let mut missing = missing.peekable();
+            let first = missing.peek().map(|run| run.start);
+            self.first = if first == Some(self.first.0) { self.first } else { (first.unwrap_or(0), now) };
             let add = |sum, run: Range<Seq>| Some(sum + (run.end - run.start)).filter(|&sum| sum <= most);
             self.lacks = (missing.try_fold(0, add), now + SLACK / 16);
         }
