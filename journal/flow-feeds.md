@@ -48,7 +48,9 @@ These were a few lines each behind a switch, and were not committed.
 | --- | --- |
 | A loss detector that learns nothing | 3,469 repairs for 321 on a path with 150 ms of jitter, and 40 messages for none behind a late feed. Its harm had been that it hid an ended feed, which the word now shows. It learns, as RACK does |
 | The parent renews "ended" twice a second | A relay on 1.2% of a core with 12 children lost sessions. It says so once, and a later flight corrects a child that missed the word to resume |
-| "Overloaded" unless the queue has drained | A starved round ends with a drained queue and a full socket, so a receiver with a tenth of its time never noticed. Time between rounds is the right measure |
+| "Overloaded" unless the queue has drained | A starved round ends with a drained queue and a full socket, so a receiver with a tenth of its time never noticed. It now times the rest between rounds |
+| Time between rounds alone | Threads that share a core each seemed idle. Frames that have waited through a whole round count too |
+| Any repair shows that repair works | Cursors fetch beyond a withheld batch, so a relay that dropped 55% was never reported. Repair counts only while the first hole moves |
 | Rejoin after 2 s, with requests by key | On a full link each heartbeat's news looked like a relapse. Off the feed, a heartbeat's worth is allowed for |
 | No spilling to a second uplink | knee 294, 214 |
 | No probes while an uplink answers | 307, 238 |
@@ -81,7 +83,7 @@ The same 131 nodes on four cores, one run each:
 | never | 0 | 0.5 |
 
 0.6.0 took a long wait for a *processor* for a long *queue*. A receiver that woke late left its feed, and its relays then decoded and served the stream besides mixing it for the others.
-That took more of the same cores, so more receivers woke late. The detector now also asks that the worker has been busy. **The finished build was not run on that mesh,** and a receiver that is preempted within a round still counts as busy.
+That took more of the same cores, so more receivers woke late. The detector now also asks that the worker has been busy. **The finished build was not run on that mesh.** On 32 idle cores a tester saw no repair at 300 a second, either on 0.6.0 or just before this change. A receiver that is preempted within a round still counts as busy.
 
 ## The count
 
@@ -94,7 +96,9 @@ The constants are under half, and the lines are not. Top-ups (227 lines) are unt
 
 ## What is left
 
-- The knee scenario's mean is about 340, and the aim is 360. Receivers at different positions make both top relays fetch the whole stream. In step, each could fetch half.
+- After a surge on real processes, the p99 often never comes back within 50 ms: in one of three runs above, and in two of three by a tester, at knees of 525 and 412. That was not traced.
+- [A starved relay loses sessions](bugs/links-starved-relay-loses-sessions.md), which it did not on 0.6.0.
+- The knee scenario's mean was 330 to 350, and the aim is 360. Receivers at different positions make both top relays fetch the whole stream. In step, each could fetch half.
 - A detour that begins after "no time" starts at a fresh flight, and leaves a gap of about 200 ms. That is repaired behind the feed in a nearly full relay's queue, at a window of 21 batches for each wait.
   So `delivery-dips` still fails on some seeds. Untried: no detour at a busy node, a larger first window, and overload at 125 ms.
 - A neighbour that says falsely that its backlog expires can end the feed of a full trunk above it. The others then stay current by repair: 133 ms in `false-backlog-behind-a-narrow-trunk`.
