@@ -89,8 +89,8 @@ Several went into one build together, so each row names the scenario whose trace
 
 ## What was run
 
-Each of the five scenarios that moved or came in holds on its once failing seed. The sweeps of 64 new seeds were **not run**, for lack of time on a shared machine.
-`kill-while-requests-wait`, `late-catch-up` and `overload-stays-on-repair` ran 8 new seeds on an earlier build, and all held. The long campaign held on every one of at least 158 new seeds from 5001 on, on the build of 06:54.
+On the last build, from seed 2001 on, `kill-while-requests-wait` and `late-catch-up` held on 64 new seeds of 64. `feed-for-one` and `starved-relays-and-lossy-links`
+held on 4 of 4, which is their own count. The long campaign held on all of at least 158 new seeds from 5001 on, on an earlier build of the same design. The other sweeps had not ended when this was written.
 
 ## What is left
 
