@@ -48,7 +48,7 @@ A silent jump would still keep each number to one content. But a program can che
 
 The four rules lose, and **the copies rule is the default.** We had assumed that a restored disk holds the same as one that lost power. Its bytes do, but a backup program makes new files, and no program can set the time at which a file was made.
 
-- A sync tells the keeper when the file was made. The segment's second group notes that, and goes out even on an idle stream. A start compares the note with the file.
+- A sync tells the keeper when the file was made. The segment's second group notes that, and goes out even on an idle stream. A start compares the note with the file. Until that group is written, [the previous file stands in](bugs/log-copy-of-a-new-segment-goes-unseen.md).
 - A copy counts as a lost disk, like one from another key or address. So no new state, message or rule of quorums is needed, and the verdict outlasts a restart.
 - Only ext4, XFS and tmpfs are trusted. A file system that gave another time after a crash would make a power cut need an operator. We recall that Btrfs has not always logged that time, and did not check. We could not cut a real machine's power either.
 

@@ -120,6 +120,8 @@ struct Active {
     bequeathed: Option<(u64, (Epoch, Time))>,
     began: Time,
     birth: Birth,
+    /// The segment before it.
+    previous: u64,
     /// Once its checkpoint is synced, segments below this one are not needed.
     needs: u64,
 }
@@ -185,6 +187,8 @@ pub struct Store {
     loaded: State,
     /// See [`Loaded::is_unsynced`].
     is_load_unsynced: bool,
+    /// The last segment that was synced, and its file's birth.
+    synced_birth: (u64, u64),
     /// The segment and offset up to which everything is synced.
     synced_end: (u64, u64),
     /// Where the last frame that this run has synced begins.
@@ -237,6 +241,7 @@ impl Store {
             synced: None,
             loaded: loaded.state,
             is_load_unsynced: loaded.is_unsynced,
+            synced_birth: (loaded.last, loaded.birth),
             synced_end: (loaded.last, loaded.sound_len.unwrap_or(u64::MAX)),
             synced_seal: None,
             sync_time: Duration::ZERO,
@@ -483,9 +488,10 @@ impl Store {
             self.make_room(needs, out);
         }
         let listed = self.listed.max(self.index.base().at.index);
+        let previous = self.active.as_ref().map_or(self.synced_end.0, |active| active.number);
         let frame = self.label.write(&Checkpoint {
             base: self.index.base().clone(),
-            previous: self.active.as_ref().map_or(self.synced_end.0, |active| active.number),
+            previous,
             listed,
             slots: self.index.after(listed).map(|(_, slot)| slot.clone()).collect(),
             charters: self.index.charters.clone(),
@@ -506,6 +512,7 @@ impl Store {
             bequeathed: None,
             began: out.now,
             birth: Birth::Unknown,
+            previous,
             needs,
         });
         self.push(frame);
@@ -545,6 +552,8 @@ impl Store {
         let mut birth = 0;
         if let Birth::Due(due) = active.birth {
             (birth, active.birth) = (due, Birth::Settled);
+        } else if start == 0 && self.synced_birth.0 == active.previous {
+            birth = self.synced_birth.1;
         }
         let seal = Seal { bequest, start, ..active.sealer.seal(active.len) };
         let record = (Record::State(state), Some(seal), Addendum { earlier_ends, birth });
@@ -590,7 +599,7 @@ impl Store {
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
         (self.synced_seal, self.lacks_room) = (Some(sealed_at), false);
         self.sync_time = (3 * self.sync_time + out.now.since(began).min(SLOWEST_SYNC)) / 4;
-        self.synced_beats = beats;
+        (self.synced_beats, self.synced_birth) = (beats, (end.0, birth));
         self.tally.restart(bequeathed, out);
         if let Some(active) = self.active.as_mut().filter(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;

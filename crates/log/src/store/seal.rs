@@ -30,7 +30,7 @@ pub struct Addendum {
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub earlier_ends: Vec<Position>,
     /// The [birth](rankcast_wire::disk::Outcome::Synced) of the file that it was written to. A segment's second seal has
-    /// it, and the others have 0.
+    /// it. The first is written before that is known, and has the previous segment's. The others have 0.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub birth: u64,
 }

@@ -77,6 +77,29 @@ fn a_site_that_is_restored_from_copies_of_its_files_halts_until_an_order_however
     }
 }
 
+/// Such a segment has only its first group, which cannot say which file it went to.
+#[test]
+fn a_copy_is_noticed_though_it_was_made_just_as_a_segment_began() {
+    let (world, load) = &mut busy(3);
+    let last_segment = |world: &mut World| {
+        let list = Request { token: 0, op: Op::List { prefix: "log-".into() } };
+        let Ok(Outcome::Listed(mut files)) = world.hosts[KEEPER].disk.apply(list).result else { panic!() };
+        files.pop().unwrap().0
+    };
+    load.finish(world);
+    world.kill(KEEPER);
+    let last = last_segment(world);
+    world.start(KEEPER);
+    let step = std::time::Duration::from_micros(10);
+    assert!((0..100_000).any(|_| (world.run(step), last_segment(world)).1 != last));
+    let backup = world.hosts[KEEPER].disk.copy_files();
+    world.kill(KEEPER);
+    world.hosts[KEEPER].disk = backup;
+    world.start(KEEPER);
+    world.run(ms(5000));
+    assert!(world.alarmed(KEEPER, "disk_refilled"));
+}
+
 #[test]
 fn keepers_may_be_moved_to_other_disks_one_at_a_time() {
     let (world, load) = &mut busy(3);
