@@ -62,8 +62,8 @@ fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit
         rig.load(1000);
         let hidden = unheard(&mut rig);
         rig.load(24_000);
-        let of_trunk = |fault: &String| fault.starts_with("a>b") || fault.starts_with("b>");
-        let is_right = logged(&rig).into_iter().filter(of_trunk).all(|fault| fault == "a>b: lossy");
+        // The monitor's own link really was down, while the monitor was dead.
+        let is_right = logged(&rig).iter().all(|fault| ["a>b: lossy", "m>a: down"].contains(&&fault[..]));
         assert!(hidden.is_empty() && is_right, "at {capacity}: {hidden:?} {:?}", logged(&rig));
     }
 }
