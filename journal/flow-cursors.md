@@ -89,8 +89,14 @@ Several went into one build together, so each row names the scenario whose trace
 
 ## What was run
 
-On the last build, from seed 2001 on, `kill-while-requests-wait` and `late-catch-up` held on 64 new seeds of 64. `feed-for-one` and `starved-relays-and-lossy-links`
-held on 4 of 4, which is their own count. The long campaign held on all of at least 158 new seeds from 5001 on, on an earlier build of the same design. The other sweeps had not ended when this was written.
+These are new seeds, from 2001 on, at about b0cf5bd4. The long campaign ran from 5001 on, on a build from just after be6b427c.
+
+| scenario | seeds that hold |
+| --- | --- |
+| `kill-while-requests-wait`, `late-catch-up`, `reader-wakes`, `overload-stays-on-repair` | 64 of 64 each |
+| `feed-for-one`, `starved-relays-and-lossy-links` | 4 of 4 each, which is their own count |
+| `catch-up-through-a-fast-undeclared-bottleneck` | 16 of 17, when the round ended. In seed 2006 the other receiver's p99 is 103 ms, and the limit 100 |
+| the long campaign | 199 of 200, and none loses an owed batch. Seed 5177 catches up 1.1 s late, which was not traced |
 
 ## What is left
 
