@@ -2,6 +2,75 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Toward 0.7.0
+
+A model that wrote none of the code recorded what clients sent and got back while real processes failed, and judged each record. It had three cores of a machine with a load of 50 to 300, so rates were low, and some runs starved.
+The judge is the third one of earlier releases. Its clients now heed `ended` and `refused`, and its reader of `subscribe` resumes from the printed `position`. Its faked reboots change the boot id, and its disks can go back with no new files, as in a snapshot.
+It lost an allowance for ages beside older nodes, and gained the rule `links_blamed_truly`. No rule was eased. All 26 doctored records were caught, though the applications' own rules were not doctored.
+
+| promises | judged by |
+| --- | --- |
+| exact bytes, one content for a number, and "not sent" | every acknowledgement and delivery, against what was offered |
+| order, no silent skip, one number for a request, and where `oldest` and `now` start | readers that are prompt, roam, stall, read slowly, join or come late |
+| recoverable, no early expiry, publishing goes on, and every lag ends | gaps, and each reader's last position |
+| addresses, sealing, consumers, receipts, replies, headers and the history | the runs of applications |
+| ages never too low, `silent`, and `live` | each batch's age, and readers' states |
+| a liar is named in time, no honest relay is, and no sound link is blamed for damage | nodes' events. Naming was timed once, at 0.88 s. |
+| no node or client fails by itself, and every topology spreads | exit codes, and nodes' folders |
+
+*Crashes* are kills, pauses, cuts one way or both, the death of a whole log, and old or empty disks, about one a second on 23 nodes. The *chain* has three links of three or four times the streams' bytes, with up to 8% loss in bursts, and outages of 10 to 25 s.
+A *mixed* mesh is at format 6, with half of its nodes on 0.6.0. "Short" means `keep_s` = 35, so that a late batch is a lost one. The rate is the first stream's, as declared. A seed picks faults, and not the load.
+Builds marked "near" were taken from a working copy. The new flow control is in all but the first.
+
+| build | run | seed | rate | acknowledged | delivered | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| near 712e6c19 | crashes, snapshots, liars, clocks | 1 | 40 | 1,581 | 25,887 | held |
+| near a11e5324 | mixed, 1% loss: crashes, snapshots, liars | 2 | 40 | 1,729 | 29,556 | held |
+| | chain, short | 1 | 20 | 1,205 | 12,542 | held |
+| | applications: crashes, failovers, spares, liars | 3 | 40 | 2,387 | 30,767 | held |
+| near eab0f75c | 1% loss, short: crashes, snapshots, liars, bad links | 4 | 40 | 1,859 | 26,501 | held |
+| | mixed, 1% loss, short: crashes, snapshots, liars | 5 | 40 | 2,292 | 26,890 | held |
+| | liars and changes of topology | 6 | 40 | 2,188 | 30,071 | held |
+| | crashes, takeovers, backups, needless orders, new keys | 8 | 30 | 1,562 | 30,256 | held |
+| | short: one of two trunks at 0.3 Mbit/s; behind a queue of 3 s | 1 | 30 | 1,453; 1,156 | 11,226; 8,514 | held |
+| | chain, short | 2 | 20 | 1,560 | 12,709 | **lost 36** |
+| | chain, short, mixed | 3 | 20 | 1,508 | 7,953 | **lost 463 at one receiver, and 378 at the other** |
+| | applications, 1% loss, with blackouts too | 7 | 40 | 1,003 | 3,425 | **never caught up, and blamed two sound links** |
+| f9f7dfe1 | the last two again, less starved | 3; 7 | 20; 40 | 1,569; 1,299 | 15,405; 21,469 | held |
+| | 1% loss, short: crashes and snapshots, as the format goes from 6 to 7 | 9 | 40 | 2,340 | 25,568 | held |
+| near 77f6c761 | 1% loss, short: crashes, snapshots, liars | 11 | 40 | 1,609 | 25,042 | held |
+| | all of a log's disks go back, and an order follows | 1 | 100 | 761 | 906 | readers were refused, rightly |
+
+The last build lacks four later changes, to repair, spares, feeds and keepers' notice of copies: 8ed3286a, 9ff64f8e, e93e8bf0 and 3489b950. Our own build had failed to link, and there was no time for another.
+No run delivered wrong bytes, gave a number two contents, skipped in silence, showed an age too low or named an honest relay.
+
+### The breaches
+
+**Starved hosts lose batches on the chain, and so does 0.6.0.** A receiver was away for 19 s, back for 25 s, and away for 21 s. It fetched about 15 batches a second, where its links had room for about 55, and its oldest expired, with a notice.
+We ran that seed three more times on f9f7dfe1, each beside a mesh of 0.6.0 on the same cores. "Kept waiting" is the share of a second for which the worst thread was ready and had no core, as the median over the run.
+
+| readers | kept waiting, new; 0.6.0 | lost, new | lost, 0.6.0 |
+| --- | --- | --- | --- |
+| all | 66%; 58% | 138 | 69 |
+| prompt ones | 76%; 67% | 267 | 57 |
+| prompt ones | 17%; 15% | 0 | 0 |
+
+The new code lost more in both starved pairs. Two pairs, with loads that differ by chance, do not show that it is worse, and do not rule it out. The links' emulator starved too, so its share is unknown.
+In the simulator both builds lost nothing on that chain, in three seeds and in one with mixed sizes and 60 ms of jitter. The mixed chain broke while other tests had a raised priority on its cores, and held at 28%. We did not run it on 0.6.0 alone.
+
+**The applications' run of seed 7** fell under those tests too. A topology took 13 s to reach a relay, links flapped, and readers were still `silent` a minute after the last fault. Waits failed, and the history lacked 74 batches. We did not trace it further, or starve 0.6.0 as hard.
+
+**That starved relay called two sound links `corrupting`,** each 8 s after it had reconnected. Nothing damaged a datagram. Our guess is that datagrams of the old session outwaited the half second in which failed seals are excused. That code is as in 0.6.0, where we did not see it. It is open, and has no test.
+
+**The refused readers** had taken batches that the restarted log lacks, and had not asked for `all_gaps`. The API promises just that error. The judge counts every error, so its verdict was a breach.
+
+**Ages were often too high,** which is allowed. In the applications' seed 3, 2,664 were over 0.5 s too high and 15 fresh commands were stale. On 0.6.0, with other faults and beside other work, those were 650 and none. We did not compare them on idle cores.
+
+### Not covered
+
+One run of lost majorities and sick disks was void: it had an old binary by mistake, and the harness gave `log restart` 2 s, which was too little. Our wrong guess was that a sleeper's delay shows starvation. It stayed under 0.1 s in the worst runs, so we added the kernel's figure above.
+Nothing here tried more than 100 batches a second, several machines, real power cuts, errors above t, colluders, forks, full disks, bounds on memory, the gateway, the C library or an embedded receiver. Clocks were disturbed only before the new flow control.
+
 ## Toward 0.6.0
 
 Every tester was a model, on real processes, and saw neither the fixers' notes nor their views. All shared one machine with a load of 60 to 300 on 32 cores, so timings are noisy. Each find repeated, and passed with its trigger left out.
