@@ -1,7 +1,7 @@
 # The flow control of 0.7: a second reading, and an attack
 
 A tester (a model) who wrote none of [the flow control](flow-control.md) read every test that it changed or deleted, and attacked it once.
-The attack used the authors' own working builds, between the first whole stack and its first mends. **It did not run the final build.**
+The attack used the authors' own working builds, between the first whole stack and its first mends. Only the real shaped lines and the three scenarios that had lost batches were run again, on 90d19715. **It did not run the final build.**
 Timings on an idle machine are [in another file](flow-control-beside-0.6.0.md).
 
 ## Changed tests
@@ -27,7 +27,8 @@ The question for each was whether it is as strict about the promise as before. T
 | link: the window's tenth, and its share | Deleted with their code. | The tenth has a test again, but **without the jitter** that the old one had. |
 | mesh: `a_starved_relay_is_late_by_what_its_work_costs...` | The share and the bounds on time are halved. | As strict. The share only sets the scene, and the old one no longer made the relay a second late. |
 | mesh: `a_relay_that_is_seconds_behind_keeps_its_sessions...`, `an_overloaded_relay_with_no_way_to_a_monitor...` | The first has three lower shares. Both are now expected failures. | The limits stand, and [0.6.0 passed both](bugs/links-starved-relay-loses-sessions.md). The first one's mark also hides a failure at any later share. |
-| mesh: `a_link_that_its_feed_overfills_is_at_worst_lossy...` | It was an expected failure that asked for exactly one report. | **Looser.** It accepts no report, which is fair for a link that stops losing. It also ignores every other link, and its author saw the restarted monitor's own link called down at 2 capacities of 57. |
+| mesh: `a_link_that_its_feed_overfills_is_at_worst_lossy...` | It was an expected failure that asked for exactly one report. | It accepts no report, which is fair for a link that stops losing. At first it also ignored every other link, which was looser. It now allows only the monitor's own link to be called down, as that was. |
+| `reroute-a-rolling-restart.toml`, `reader-returns-beside-a-current-one.toml` | They became expected failures. | The limits stand. Both held before, so they are regressions in delay. |
 | mesh: `returning.rs` | One of two expected failures now holds. | Stricter. |
 
 ## What the attack found
@@ -36,7 +37,7 @@ The question for each was whether it is as strict about the promise as before. T
 |---|---|---|
 | [A trunk that fades again and again](bugs/flapping-lines-go-unused.md) lost 132 to 194 of 500 owed batches, on four seeds of four. | none lost | Mended, with two scenarios. |
 | On real shaped lines, a receiver fell ever further behind (below). | keeps up | Mended. |
-| [Over long, uncapped links](bugs/repair-slow-over-long-uncapped-ways.md), one seed lost 102 owed batches. | none lost | No seed of nine loses now, but catching up is still far slower. |
+| [Over long, uncapped links](bugs/repair-slow-over-long-uncapped-ways.md), one seed lost 102 owed batches. | none lost | Mended on that seed, which is now a scenario. |
 | A fade takes longer to adapt to. With jitter, or with duplicates and late datagrams, the slowest batch takes 4.1 to 4.5 s. | 1.7 to 2.3 s | Open. Nothing is lost. |
 | After 8 s of loss on a narrow trunk, a feed stayed off for up to half of the retention time. | | Mended: it is tried again after 15 s. |
 | By reading: one wait of 60 ms made a node count as overloaded, and excused its withholding, for 15 s. | needs 400 ms | Mended. |
@@ -51,12 +52,12 @@ No run delivered a wrong batch, or one out of order.
 A chain of real processes ran for 40 s in a network namespace, with `real_links = true` and 10 batches of 20,000 B a second. A routing rule sent what one relay sends the next through a `veth` with a `tbf`.
 That link declared 50 Mbit/s. Each figure is from one run, beside 0.6.0 on the same three cores of a busy machine, and the new builds were not release builds.
 
-| the line, from the first seconds on | the first stack: slowest batch, lag at the end | mended | 0.6.0, two runs |
-|---|---|---|---|
-| 2.3 Mbit/s, with a queue of 50 ms | 6.0 s, 4.1 s | 3.2 s, 0.05 s | 1.5 to 1.6 s, 0.8 to 1.5 s |
-| the same, as a policer with a burst of 64 kB | 13.9 s, 12.6 s | 3.4 s, 0.05 s | 1.4 to 1.7 s, 0.8 to 1.5 s |
-| the same, with a queue of 3 s | 5.6 s, 2.8 s | 3.9 s, 0.05 s | 3.7 to 7.8 s, 0.8 to 0.9 s |
-| 0.4 Mbit/s for 2 s in every 3 | 29.8 s, 27.6 s | 2.2 s, 0 | 2.5 to 2.7 s, 0 to 0.9 s |
+| the line, from the first seconds on | the first stack: slowest batch, lag at the end | first mends | 90d19715, with no 0.6.0 beside it | 0.6.0, two runs |
+|---|---|---|---|---|
+| 2.3 Mbit/s, with a queue of 50 ms | 6.0 s, 4.1 s | 3.2 s, 0.05 s | 4.2 s, 0.05 s | 1.5 to 1.6 s, 0.8 to 1.5 s |
+| the same, as a policer with a burst of 64 kB | 13.9 s, 12.6 s | 3.4 s, 0.05 s | 3.0 s, 0.05 s | 1.4 to 1.7 s, 0.8 to 1.5 s |
+| the same, with a queue of 3 s | 5.6 s, 2.8 s | 3.9 s, 0.05 s | 3.0 s, 1.6 s | 3.7 to 7.8 s, 0.8 to 0.9 s |
+| 0.4 Mbit/s for 2 s in every 3 | 29.8 s, 27.6 s | 2.2 s, 0 | 2.6 s, 0 | 2.5 to 2.7 s, 0 to 0.9 s |
 
 In the first three, the line was full while the receiver fell behind. In the first two, a delivered byte took about 1.46 on the last hop, against 1.24. Nodes that were short of time sent frames with spares.
 The simulator had not shown that, as its nodes had time. The median on the first two lines is now about 80 ms, against 730 to 960 in 0.6.0.
