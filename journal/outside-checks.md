@@ -40,8 +40,9 @@ Builds marked "near" were taken from a working copy. The new flow control is in 
 | | 1% loss, short: crashes and snapshots, as the format goes from 6 to 7 | 9 | 40 | 2,340 | 25,568 | held |
 | near 77f6c761 | 1% loss, short: crashes, snapshots, liars | 11 | 40 | 1,609 | 25,042 | held |
 | | all of a log's disks go back, and an order follows | 1 | 100 | 761 | 906 | readers were refused, rightly |
+| 1c92ae63 | 1% loss, short: crashes, snapshots, liars | 12 | 40 | 1,445 | 21,200 | held |
 
-The last build lacks four later changes, to repair, spares, feeds and keepers' notice of copies: 8ed3286a, 9ff64f8e, e93e8bf0 and 3489b950. Our own build had failed to link, and there was no time for another.
+Only the last run, of 33 s of load, has the last fixes to repair, feeds and keepers.
 No run delivered wrong bytes, gave a number two contents, skipped in silence, showed an age too low or named an honest relay.
 
 ### The breaches
