@@ -66,6 +66,11 @@ impl Fetcher {
         }
     }
 
+    /// How many runs the node wants for itself.
+    pub fn own_runs(&self) -> usize {
+        self.own.len()
+    }
+
     /// The lowest of these numbers that anybody waits for.
     pub fn first_wanted(&self, seqs: Range<Seq>) -> Option<Seq> {
         Some(
