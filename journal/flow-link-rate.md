@@ -108,7 +108,7 @@ The 39% was probably one flood of this load's 60 MB/s, after the link had forgot
 
 A test of real nodes stalled for 30 s after a takeover, on loopback, in four runs of four. A burst of the log was followed by single datagrams. The reader's last twelve gaps were then
 all wide, while the sender's last second was still mostly the burst. So links to keepers read as 6 to 80 kB/s, with no loss at all. They then stayed so, since a probe needed a second datagram to be waiting at once.
-Now a line counts only if the link has also lost much or found a queue of 60 ms, and on the log's links only by loss. Probes always go.
+Now a line counts only if the link has also lost much or found a queue of 60 ms, and on the log's links only by loss. Probes always go. That false reading was real, but it was not the stall, which had [another cause](bugs/flow-new-writer-passes-over-its-holes-for-each-wait.md).
 
 ## Results
 

@@ -1,7 +1,8 @@
 # Two scenarios pass their limits on latency
 
 Both held on 0.6.0 and fail with [one flow control](../flow-control.md). Neither loses a batch, and no command is stale.
-**Both are open, and neither was traced to its cause.** They keep their limits, as expected failures in `scenarios/failing/`.
+**Neither was traced to its cause.** The second is open, and keeps its limits as an expected failure in `scenarios/failing/`.
+The first holds again on its three seeds, and is back in `scenarios/`. No change was aimed at it, so that may be luck: the table is from before.
 
 | scenario | limit | slowest batch, by seed from 1 on | what is known |
 | --- | --- | --- | --- |
