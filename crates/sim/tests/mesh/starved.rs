@@ -87,7 +87,10 @@ fn keeps_and_starts_sessions(cpu_share: f64) -> Duration {
         rig.world.kill(monitor);
         rig.world.start(monitor);
         rig.load(4000);
-        assert!(rig.status("m").bad_links.iter().all(|bad| bad.kind != LinkFault::Down));
+        assert!(
+            rig.status("m").bad_links.iter().all(|bad| bad.kind != LinkFault::Down),
+            "known bug: a starved relay loses sessions, at {cpu_share}"
+        );
         assert_eq!(
             rig.world.counters(relay)[Counter::LinkDowns],
             downs + restarts,
