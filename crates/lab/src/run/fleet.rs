@@ -130,7 +130,8 @@ impl Fleet {
             ))
         };
         // This link leads to the lab's own program even after a new build has replaced the file.
-        let program = Path::new("/proc").join(std::process::id().to_string()).join("exe");
+        let own = Path::new("/proc").join(std::process::id().to_string()).join("exe");
+        let program = options.node_program.clone().unwrap_or(own);
         let fleet =
             Self { members: site.nodes.par_iter().map(member).collect::<Result<_>>()?, program, words };
         fleet

@@ -57,6 +57,9 @@ pub struct Options {
     /// Embed each receiver in its recorder, and confine the two to this many cores
     #[arg(long, value_name = "CORES", conflicts_with = "host")]
     pub embed: Option<NonZeroUsize>,
+    /// Start each node as `FILE lab node NAME`, so that a script can give nodes different builds [default: this program]
+    #[arg(long, value_name = "FILE")]
+    pub node_program: Option<PathBuf>,
     /// Slow every clock so many times, or with `auto` as little as the hosts allow, and hold each node to what it declares
     #[arg(long, value_name = "D", conflicts_with = "embed", help_heading = "Dilated time")]
     pub dilate: Option<Dilate>,
