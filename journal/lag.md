@@ -21,4 +21,23 @@
 
 **Result.** The two scripts now show a lag of 60, and `behind, lag 437`. The cost of the extra inputs was not measured.
 
-**Left out.** A consumer that is not connected does not count. Its name may be a forgotten trial, which would show as behind for ever. Reports do not name the slow consumer either. Both need a list of consumers in each report, and the gauge already holds their names.
+## A consumer that has gone
+
+At first a consumer that was not connected did not count, since a forgotten trial would have shown as behind for ever. So a substation whose only application had crashed was `live, lag 0` while its commands waited.
+
+**The rule.** In each stream that no call reads here, a consumer counts from the first batch for this receiver that it has not acknowledged. The lane skips the batches that it has seen to be for others, so a dead consumer with nothing to do pages nobody.
+
+| what makes a consumer gone | why not, or why |
+| --- | --- |
+| `connected` is false. | My first plan. But a library sends its acknowledgements again every 5 s from a task of its own, and reopens its subscription only when the application asks for an event. After a receiver's restart, a hung application is therefore connected, and has no call. |
+| No call reads the stream here. | Chosen. It also covers a fallback, which only gets acknowledgements. Those pass others' batches up to 5 s late, so a fallback waits 8 s. |
+
+| what ends the alert | why not, or why |
+| --- | --- |
+| The waiting batch expires. | The alert would clear by itself at the moment when the command is lost. |
+| Another application has read the batch. | A live logger would hide a dead breaker. |
+| The run ended cleanly. | A service that was stopped for maintenance and forgotten is as dead as one that crashed. |
+| Only `consumers delete`. | Always true, but one forgotten trial pages for ever. |
+| Deletion, or a day of being behind. | Chosen. The lag still counts that consumer afterwards, so nothing reads `live, lag 0`. The day is kept in memory, and so a restart begins it again. |
+
+**Left out.** Reports do not name the consumer: `consumers list` does. After a restart, the receiver no longer knows which earlier batches were for others, and counts them all.

@@ -29,8 +29,8 @@ pub enum Request {
     Wait { ticket: Ticket, wait: crate::receipt::Wait },
     /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
     Taken { consumer: String, taken: Option<crate::taken::Taken> },
-    /// To a receiver: gives the first batch that a connected consumer has been sent and has not acknowledged, if any.
-    Unacknowledged { consumer: String, first: Option<Seq> },
+    /// To a receiver: says from where on batches wait for a consumer, if any can.
+    Waiting { consumer: String, from: Option<Waiting> },
     /// To a source: asks in which term it writes, if any. The reply waits until that is not the `known` one.
     Term { ticket: Ticket, known: Option<Term> },
     /// To a receiver: holds a consumer's reply for the writer.
@@ -53,6 +53,17 @@ pub enum Request {
     Status { ticket: Ticket },
     /// To the mesh lane: offers an encoded, signed topology.
     Apply { ticket: Ticket, topology: Bytes },
+}
+
+/// The first number that a consumer has yet to get through, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// It reads here, has been sent this batch, and has not acknowledged it.
+    Unacknowledged(Seq),
+    /// It has stopped reading, and will resume here.
+    Absent(Seq),
+    /// It acknowledges, but does not read here. It reads at another receiver, or hangs.
+    Elsewhere(Seq),
 }
 
 /// A batch to send.

@@ -105,7 +105,7 @@ pub struct Standing {
     pub state: State,
     /// The newest number that it knows to be committed.
     pub newest: Seq,
-    /// How many batches its slowest subscriber has yet to read or acknowledge. With none, how many the receiver lacks.
+    /// How many batches its slowest subscriber or consumer has yet to get through, or else the receiver lacks.
     pub lag: u64,
 }
 

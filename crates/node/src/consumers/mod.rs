@@ -19,7 +19,7 @@ use rankcast_protocol::{Input, Output};
 use rankcast_topology::{Mesh, StreamId};
 use rankcast_wire::{
     Lane, Seq,
-    api::Request,
+    api::{Request, Waiting},
     receipt::Reply,
     taken::{Reading, Taken},
 };
@@ -41,13 +41,13 @@ use crate::{
 pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterator<Item = Input> + use<> {
     let stream = if let Lane::Stream(id) = lane { Some(mesh.stream_name(id).to_lowercase()) } else { None };
     let taken = shared.consumers.read(|table| {
-        let tell = |it: Consumer| {
-            Some(Request::Taken {
-                taken: Some(table.receipts(&it.name, stream.as_ref()?)?),
-                consumer: it.name,
-            })
+        let tell = |Consumer { name: consumer, .. }| {
+            let stream = stream.as_ref()?;
+            let (taken, from) = (table.receipts(&consumer, stream), table.waiting(&consumer, stream));
+            let waiting = from.is_some().then(|| Request::Waiting { consumer: consumer.clone(), from });
+            Some([taken.is_some().then_some(Request::Taken { consumer, taken }), waiting])
         };
-        Vec::from_iter(table.list().into_iter().filter_map(tell))
+        Vec::from_iter(table.list().into_iter().filter_map(tell).flatten().flatten())
     });
     let answers = match (lane, shared.consumers.answers.get()) {
         (Lane::Stream(id), Some(answers)) => answers.briefing(id),
@@ -68,7 +68,7 @@ fn tell_lane(shared: &Shared, consumer: &str, stream: &str) {
     });
 }
 
-/// Works on the table, and then tells the lanes of any change in what a consumer has yet to acknowledge.
+/// Works on the table, and then tells the lanes of any change in what waits for a consumer.
 fn change_and_settle<T>(
     shared: &Arc<Shared>,
     consumer: &str,
@@ -77,14 +77,18 @@ fn change_and_settle<T>(
     let mesh = lock(&shared.view).mesh.clone();
     saver::change(shared, |table| {
         let result = work(table);
-        // Under the table's lock, so that no word overtakes a later one. Each takes a batch, so they cannot pile up.
-        for (stream, first) in table.settle(consumer) {
-            let Some(lane) = mesh.stream_named(&stream).map(Lane::Stream) else { continue };
-            let request = Request::Unacknowledged { consumer: consumer.to_lowercase(), first };
-            shared.mailbox(lane).post(Mail::Input(lane, Input::Request(request)));
+        for (stream, from) in table.settle(consumer) {
+            tell_waiting(shared, &mesh, consumer, &stream, from);
         }
         result
     })
+}
+
+/// Call it under the table's lock, so that no word overtakes a later one.
+fn tell_waiting(shared: &Shared, mesh: &Mesh, consumer: &str, stream: &str, from: Option<Waiting>) {
+    let Some(lane) = mesh.stream_named(stream).map(Lane::Stream) else { return };
+    let request = Request::Waiting { consumer: consumer.to_lowercase(), from };
+    shared.mailbox(lane).post(Mail::Input(lane, Input::Request(request)));
 }
 
 /// Keeps a lane's records of the batches that it has had, for the next start.
@@ -184,8 +188,13 @@ impl Consumers {
 
     /// Forgets a consumer that no program holds.
     pub fn delete(&self, name: &str) -> Result<(), Refusal> {
-        let taken = self.get(name).map(|consumer| consumer.taken).unwrap_or_default();
-        saver::change(&self.0, |table| table.delete(name))?;
+        let mesh = lock(&self.0.view).mesh.clone();
+        let taken = saver::change(&self.0, |table| {
+            let Consumer { taken, positions, .. } = table.get(name)?;
+            table.delete(name)?;
+            positions.iter().for_each(|it| tell_waiting(&self.0, &mesh, name, &it.stream, None));
+            Ok(taken)
+        })?;
         taken.keys().for_each(|stream| tell_lane(&self.0, name, stream));
         Ok(())
     }
@@ -228,9 +237,7 @@ impl Hold {
     /// Notes what the subscription has sent, or with `None`, that it has left the stream.
     pub fn sent(&self, stream: &str, sent: Option<Sent>) {
         change_and_settle(&self.shared, &self.name, |table| {
-            if let Some(batches) = sent.as_ref().and_then(|sent| sent.batches.clone()) {
-                table.owe(&self.name, stream, batches);
-            }
+            sent.iter().for_each(|sent| table.owe(&self.name, self.call, stream, sent));
             table.sent(&self.name, self.call, stream, sent.as_ref().map(|sent| sent.next));
             table.handed(&self.name, self.call, stream).map(|handed| match sent {
                 Some(sent) => handed.add(self.call, sent),

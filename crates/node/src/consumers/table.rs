@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
-    ops::Range,
     sync::Weak,
     time::Duration,
 };
@@ -11,6 +10,7 @@ use std::{
 use rankcast_topology::DeploymentId;
 use rankcast_wire::{
     History, Seq, Time,
+    api::Waiting,
     taken::{Reading, Taken},
 };
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use super::{
     Birth,
     exposure::{Exposure, raise},
-    handed::Handed,
+    handed::{Handed, Sent},
     owed::Owed,
 };
 
@@ -222,7 +222,9 @@ impl Table {
                     (holder_born.filter(Birth::is_of_this_boot), Exposure::restore(is_unsettled));
                 (name, Entry { owner, positions, saved, taken, holder, born, exposure, ..Entry::default() })
             };
-        let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
+        let mut entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
+        // Lanes hear of this as they start.
+        entries.values_mut().for_each(|entry| _ = entry.settle());
         Self {
             positions: entries.values().map(|entry| entry.positions.len()).sum(),
             entries,
@@ -269,7 +271,10 @@ impl Table {
     pub fn acknowledge(&mut self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
         self.claim(holder, |table, name| {
             positions.iter().try_for_each(|it| table.entries[name].check_sent(&it.stream, it.next))?;
-            table.store(name, positions)
+            let streams = Vec::from_iter(positions.iter().map(|it| it.stream.clone()));
+            table.store(name, positions)?;
+            streams.iter().for_each(|stream| table.entry(name).owed.acknowledged(stream));
+            Ok(())
         })
     }
 
@@ -318,26 +323,26 @@ impl Table {
         };
     }
 
-    /// Notes the `batches` that a call has sent.
-    pub fn owe(&mut self, name: &str, stream: &str, batches: Range<Seq>) {
-        self.entries
-            .get_mut(&name.to_lowercase())
-            .into_iter()
-            .for_each(|it| it.owed.sent(stream, batches.clone()));
+    /// Notes what a call has sent, unless the name has another holder by now.
+    pub fn owe(&mut self, name: &str, call: u64, stream: &str, sent: &Sent) {
+        let entry = self.entries.get_mut(&name.to_lowercase()).filter(|it| it.calls.contains_key(&call));
+        entry.into_iter().for_each(|it| it.owed.sent(stream, sent.next, sent.batches.clone()));
     }
 
-    /// The streams in which the consumer's first unacknowledged batch has changed since the last call, each with that.
-    pub fn settle(&mut self, name: &str) -> Vec<(String, Option<Seq>)> {
-        let Some(Entry { owed, calls, positions, .. }) = self.entries.get_mut(&name.to_lowercase()) else {
-            return Vec::new();
-        };
-        let is_read = |stream: &str| calls.values().any(|call| call.sent.contains_key(stream));
-        owed.settle(|stream| Some(positions.get(stream).filter(|_| is_read(stream))?.next))
+    /// The streams in which what waits for the consumer has changed since the last call, each with that.
+    pub fn settle(&mut self, name: &str) -> Vec<(String, Option<Waiting>)> {
+        self.entries.get_mut(&name.to_lowercase()).map(Entry::settle).unwrap_or_default()
+    }
+
+    /// What a stream's lane has been told of that, or would have been if it had run.
+    pub fn waiting(&self, name: &str, stream: &str) -> Option<Waiting> {
+        self.entries.get(name)?.owed.told(stream)
     }
 
     /// The holder will hand nothing more to its application, which has `reached` these numbers.
     pub fn end(&mut self, name: &str, reached: HashMap<String, Seq>) {
-        let Some(Entry { exposure, positions, .. }) = self.entries.get_mut(name) else { return };
+        let Some(Entry { exposure, positions, owed, .. }) = self.entries.get_mut(name) else { return };
+        owed.end();
         let streams =
             positions.iter().map(|(stream, it)| (stream, it.next, self.ends_at_start.get(stream).copied()));
         self.version += u64::from(exposure.end(reached, streams));
@@ -476,6 +481,7 @@ impl Entry {
             self.moved.clear();
             self.handed.clear();
             self.exposure.hand_over();
+            self.owed.hand_over();
             (self.holder, self.presence) = (holder.rank, Weak::new());
         }
         self.holder = self.holder.max(holder.rank);
@@ -484,6 +490,11 @@ impl Entry {
             self.presence = holder.presence.clone();
         }
         self.holder != before
+    }
+
+    fn settle(&mut self) -> Vec<(String, Option<Waiting>)> {
+        let is_read = |stream: &str| self.calls.values().any(|call| call.sent.contains_key(stream));
+        self.owed.settle(self.positions.iter().map(|(stream, it)| (stream, it.next, is_read(stream))))
     }
 
     fn check_sent(&self, stream: &str, next: Seq) -> Result<(), Refusal> {

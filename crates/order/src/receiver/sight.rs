@@ -33,6 +33,15 @@ impl Receiver {
         }
     }
 
+    /// The first number from `seq` on that is not void, nor known to be a batch for other receivers.
+    pub fn own_from(&self, seq: Seq) -> Seq {
+        let skip = |seq: &Seq| {
+            let void = self.horizon.voids().iter().find(|void| void.contains(seq));
+            void.map(|void| void.end).or_else(|| self.subscriptions.others.end_of_run(*seq))
+        };
+        std::iter::successors(Some(seq), skip).last().unwrap_or(seq)
+    }
+
     /// No earlier run of this receiver can have had a batch from this number on.
     pub fn end_at_start(&self) -> Seq {
         self.end_at_start.unwrap_or(Seq::MAX)

@@ -2,13 +2,15 @@
 //!
 //! That is measured at the last place that the receiver can see. A consumer has a batch once it has acknowledged it, and
 //! any other subscriber once its application has read it. With no subscriber, the receiver has it once it has verified it.
+//!
+//! A consumer that does not read here counts too, from the first batch for this receiver that it has not acknowledged.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use rankcast_wire::{BEAT, Extent, Seq, Time};
+use rankcast_wire::{BEAT, Extent, Seq, Time, api::Waiting};
 
 use super::{readers::Readers, received::Received};
 
@@ -17,6 +19,11 @@ const OVERDUE: Duration = Duration::from_secs(2);
 /// Nothing fetches what a receiver with no subscriber has missed. So it is behind only while its feed fails, and for so long
 /// afterwards that several reports say so.
 const SHOWN: Duration = OVERDUE.saturating_mul(4);
+/// A consumer at another receiver passes the batches that are for this one alone, and may say so only 5 s later.
+const TO_HEAR: Duration = Duration::from_secs(8);
+/// A consumer that has left a batch waiting for so long has been retired, as operators have let a day of alerts pass.
+/// Its batches still count.
+const TO_RETIRE: Duration = Duration::from_secs(24 * 3600);
 
 /// How far the slowest is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,25 +40,54 @@ pub(super) struct Gauge {
     ends: VecDeque<(Seq, Time)>,
     /// The latest of those that is overdue.
     overdue: (Seq, Time),
-    /// For each connected consumer that owes an acknowledgement: the first batch that it owes one for.
+    /// For each consumer that reads here and owes an acknowledgement: the first batch that it owes one for.
     unacknowledged: BTreeMap<String, Seq>,
+    absent: BTreeMap<String, Absent>,
+}
+
+/// A consumer that does not read here.
+struct Absent {
+    /// The first number that it may need.
+    next: Seq,
+    is_elsewhere: bool,
+    /// Since when some batch has waited for it.
+    since: Option<Time>,
+}
+
+impl Absent {
+    /// Returns the first batch that waits for it, and whether operators should hear of that once it is overdue.
+    fn look(&mut self, log: &Extent, own_from: impl Fn(Seq) -> Seq, now: Time) -> Option<(Seq, bool)> {
+        // One that reads elsewhere has had a gap for what has expired, and acknowledges that only with the next batch.
+        let next = own_from(if self.is_elsewhere { self.next.max(log.oldest) } else { self.next });
+        self.next = next;
+        self.since.take_if(|_| next >= log.next);
+        let patience = if self.is_elsewhere { TO_HEAR } else { Duration::ZERO };
+        let waited = (next < log.next).then(|| now.since(*self.since.get_or_insert(now)))?;
+        Some((next, (patience..TO_RETIRE).contains(&waited)))
+    }
 }
 
 impl Gauge {
-    pub fn set_unacknowledged(&mut self, consumer: String, first: Option<Seq>) {
-        match first {
-            Some(first) => self.unacknowledged.insert(consumer, first),
-            None => self.unacknowledged.remove(&consumer),
-        };
+    pub fn set_waiting(&mut self, consumer: String, from: Option<Waiting>) {
+        self.unacknowledged.remove(&consumer);
+        self.absent.remove(&consumer);
+        match from {
+            Some(Waiting::Unacknowledged(first)) => _ = self.unacknowledged.insert(consumer, first),
+            Some(from @ (Waiting::Absent(next) | Waiting::Elsewhere(next))) => {
+                let is_elsewhere = matches!(from, Waiting::Elsewhere(_));
+                self.absent.insert(consumer, Absent { next, is_elsewhere, since: None });
+            }
+            None => {}
+        }
     }
 
     /// The receiver has been running since the log ended at `end_at_start`.
     pub fn read(
         &mut self,
-        readers: &Readers,
-        received: &Received,
+        (readers, received): (&Readers, &Received),
         log: &Extent,
         end_at_start: Seq,
+        own_from: impl Fn(Seq) -> Seq,
         now: Time,
     ) -> Lag {
         while let Some(end) = self.ends.pop_front_if(|(_, seen)| now.since(*seen) >= OVERDUE) {
@@ -69,8 +105,10 @@ impl Gauge {
             let void = log.voids.iter().map(|void| void.end.min(end).saturating_sub(void.start.max(from)));
             end.saturating_sub(from).saturating_sub(void.sum())
         };
-        match readers.hindmost().into_iter().chain(self.unacknowledged.values().copied()).min() {
-            Some(next) => Lag { batches: real(next, log.next), is_behind: real(next, due.min(log.next)) > 0 },
+        let from = |next| Lag { batches: real(next, log.next), is_behind: real(next, due.min(log.next)) > 0 };
+        let mut lag = match readers.hindmost().into_iter().chain(self.unacknowledged.values().copied()).min()
+        {
+            Some(next) => from(next),
             None => {
                 let from = end_at_start.max(log.oldest);
                 let lacks =
@@ -80,6 +118,29 @@ impl Gauge {
                     is_behind: due.checked_sub(1).is_some_and(lacks) && now.since(seen) < OVERDUE + SHOWN,
                 }
             }
+        };
+        for (next, is_missed) in self.absent.values_mut().filter_map(|it| it.look(log, &own_from, now)) {
+            let its = from(next);
+            lag.batches = lag.batches.max(its.batches);
+            lag.is_behind |= its.is_behind && is_missed;
         }
+        lag
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_absent_consumer_is_behind_for_a_day_and_counts_in_the_lag_for_good() {
+        let (mut gauge, log) = (Gauge::default(), Extent { oldest: 7, next: 9, voids: Vec::new() });
+        gauge.set_waiting("trial".into(), Some(Waiting::Absent(4)));
+        let shown = [0, 3, 86_399, 86_400].map(|seconds| {
+            let now = Time(1_000_000 * seconds);
+            let lag = gauge.read((&Readers::default(), &Received::default()), &log, 9, |seq| seq, now);
+            (lag.is_behind, lag.batches)
+        });
+        assert_eq!(shown, [(false, 5), (true, 5), (true, 5), (false, 5)]);
     }
 }

@@ -122,9 +122,10 @@ impl Responder {
         self.recorded.1 |= has_changed;
     }
 
-    /// How far its applications are behind the `log`, which ended at `end_at_start` as the node started.
-    pub fn lag(&mut self, log: &Extent, end_at_start: Seq, now: Time) -> Lag {
-        self.gauge.read(&self.readers, &self.received, log, end_at_start, now)
+    /// How far its applications are behind the `log`, which ended at `end_at_start` as the node started. `own_from`
+    /// gives the first number from a given one on that may be a batch for this receiver.
+    pub fn lag(&mut self, log: &Extent, end_at_start: Seq, own_from: impl Fn(Seq) -> Seq, now: Time) -> Lag {
+        self.gauge.read((&self.readers, &self.received), log, end_at_start, own_from, now)
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
@@ -269,8 +270,8 @@ impl Part for Responder {
                 self.taken.insert(consumer, taken);
             }
             Request::Taken { consumer, taken: None } => _ = self.taken.remove(&consumer),
-            Request::Unacknowledged { consumer, first } => {
-                self.gauge.set_unacknowledged(consumer, first);
+            Request::Waiting { consumer, from } => {
+                self.gauge.set_waiting(consumer, from);
                 return None;
             }
             Request::Received(record) => {

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use rankcast_protocol::{Input, Machine, Output, status::State};
-use rankcast_wire::api::{Request, Start};
+use rankcast_wire::api::{Request, Start, Waiting};
 
 use crate::{
     receipts::STREAM,
@@ -23,12 +23,16 @@ fn tell(rig: &mut Rig, request: Request) {
     rig.world.request(rig.id("x"), STREAM, request);
 }
 
+fn waits(from: Option<Waiting>) -> Request {
+    Request::Waiting { consumer: "c".into(), from }
+}
+
 #[test]
 fn an_application_that_stops_reading_or_acknowledging_is_behind_until_it_goes_on() {
     let reads = |next| Request::Read { ticket: 0, next: Some(next) };
-    let acknowledges =
-        |next| Request::Unacknowledged { consumer: "c".into(), first: (next < 61).then_some(next) };
-    for reaches in [reads, acknowledges] {
+    let acknowledges = |next| waits((next < 61).then_some(Waiting::Unacknowledged(next)));
+    let has_left_at = |next| waits(Some(Waiting::Absent(next)));
+    for reaches in [reads, acknowledges, has_left_at] {
         let mut rig = Rig::new(&two_paths());
         tell(&mut rig, reaches(1));
         rig.load(1200);
