@@ -34,7 +34,7 @@ I first meant to use the file's removal as that mark. Then any cleaner of `/dev/
 
 **Price.** Two writes and a read of a file in memory for each command. After a boot, a move, or the upgrade from 0.6.0, commands operate unconfirmed for 63 s.
 
-**What stays.** With no notes and a receiver that does not know the name, a new gateway looks just like a first one. It doubts until its machine has run for 60 s, which covers a receiver with no writable disk. To doubt in that case always would leave every new installation unconfirmed for its first minute. So the manual asks for a minute's rest when both machines are replaced.
+With no notes and a receiver that does not know the name, a new gateway looks just like a first one. [The logs tell the two apart](bugs/gateway-takes-itself-for-the-first.md).
 
 ## What the promise about late answers really is
 

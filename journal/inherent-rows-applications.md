@@ -8,7 +8,7 @@ Several wrong answers and false alarms were called inherent: two pasts look the 
 | A step back hides a pipe's wait | It holds. |
 | A command runs twice | It holds for the batch in hand. The 0.2 s before it are a trade-off. |
 | An RTU that is 60 s behind | It holds. |
-| An RTU's answer after its gateway's notes and its receiver's disk are both lost | **Not inherent,** and it was a regression. That is mended, and the rest is [an open bug](bugs/gateway-takes-itself-for-the-first.md). |
+| An RTU's answer after its gateway's notes and its receiver's disk are both lost | **Not inherent,** and it was a regression. It is [mended](bugs/gateway-takes-itself-for-the-first.md). |
 | Input with no date counts as old | It holds. |
 | A fresh command is stale after a pause, a step or a boot | It holds. |
 | A bare number is taken at its word | It holds, unless bare numbers are refused altogether. |

@@ -6,14 +6,21 @@ Found by a tester (a model) of [the gateway's notes](../gateway-refuses-or-doubt
 
 **Cause.** With no notes, and a receiver that does not know its name, the gateway looks like a new installation's. It then doubts nothing, unless its machine has just booted. In 0.6.0 the master's gateway remembered the unanswered command, and that had been removed in favour of the notes.
 
-**Mended in part.** The master's gateway remembers again (`orphans.rs`, as in 0.6.0). The two mechanisms are both needed, as each fails where the other's machine is left. This also lets gateways be upgraded in either order.
+**A first mend** had the master's gateway remember again (`orphans.rs`, as in 0.6.0). The answer was still wrong if that had restarted too, or the repeat came through another.
 
-**Still open.** The answer is wrong if the master's gateway has restarted too, or the repeat comes through another. It was in 0.6.0 as well. That is no limit of what can be known, since these rules would each close it:
+**The rule.** The burden of proof is turned round: a gateway without notes is blind, unless the logs show that nobody has ever committed a command for its receiver (`first.rs`). The guess "no notes and no holder means first" is gone, and so is the special case for a machine's first minute.
 
-| rule | why it was not built |
+| rule | verdict |
 | --- | --- |
-| Doubt for a minute at every start without notes. | Every new installation would confirm nothing for its first minute, and the manual's example would no longer work. |
-| Doubt at such a start only while the receiver is under a minute old, and the stream has had a batch in the last minute. | It spares an idle demonstration, but not one whose master connects first and interrogates. |
-| Read the log's last minute, and doubt if it holds a command for this receiver, or has expired. | It is exact, and the one to try next. It must run beside fresh commands, and fetches a busy stream's whole minute over what may be a narrow line. |
+| Doubt for a minute at every start without notes. | Right, but every new installation would confirm nothing for its first minute, and the manual's example would not work. |
+| Doubt only while the receiver is under a minute old, and the stream has had a batch in the last minute. | It spares an idle demonstration, but not one whose master connects first and interrogates. |
+| Read the log's last minute, and doubt if it holds a command for this receiver. | I had called this exact. It is not: it needs to know that a batch is *at least* a minute old, and ages are upper bounds. It would also fetch a busy stream's whole minute over a narrow line. |
+| **Read the whole log if it is short and begins at 1, and otherwise doubt.** | Built. It needs no clock. |
 
-**Test.** `test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands`, in `hosts/test_connectors.py`. The case that loses the disk and the notes failed without the fix. The case that also restarts the master's gateway is an expected failure.
+The logs are read beside the live subscription. The verdict is taken between the first prepare and its reply, so it comes before any command, and no batch ages unseen while it is awaited.
+
+**Price.** A substation that joins a mesh whose log is long, or has expired in part, confirms nothing for its gateway's first minute. So does one that cannot hear one of its streams. Its first command can wait a second.
+
+**What stays.** Notes and logs are kept by receiver, so an RTU that is rewired to another receiver needs a minute's rest. IEC 104 gives an RTU no identity to go by. `orphans.rs` stays for RTUs' gateways of 0.6.0, and still covers a master's gateway that has not restarted.
+
+**Test.** `test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands`, in `hosts/test_connectors.py`. The case that loses the disk, the notes and the master's gateway was an expected failure. The two cases that lose disk and notes now also wait out the minute, as the one that loses only the notes did.

@@ -9,6 +9,7 @@ pub mod asdu;
 mod awaited;
 mod carrier;
 mod connection;
+mod first;
 pub mod master;
 mod message;
 mod notes;

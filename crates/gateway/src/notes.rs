@@ -2,7 +2,8 @@
 //!
 //! The notes are a file in memory, so no disk holds a command up, and they last until the machine boots. A command is noted
 //! before the RTU is given it, and struck out once it is answered or given up. A successor that cannot show that it has the last
-//! gateway's notes is *blind*: it doubts every answer for as long as one of that gateway's may come.
+//! gateway's notes is *blind*: it doubts every answer for as long as one of that gateway's may come, unless it is the
+//! [first](crate::first).
 
 use std::{
     collections::HashMap,
@@ -29,10 +30,10 @@ const SLOT_BYTES: usize = 64;
 /// identity. A slot holds the time until which its command may be answered, and then the command, unless that is struck out.
 const WHOLE: [u8; 8] = *b"iec104/1";
 const HOLDER_AT: u64 = 8;
+const TIMES_AT: u64 = 16;
 const LENGTH_AT: u64 = 8;
 
 /// What a gateway knows of those before it. Its times are on [`rankcast_client::clock::now`].
-#[derive(Debug, Default, PartialEq)]
 pub struct Inherited {
     /// Each command that may yet be answered, and until when.
     pub unanswered: Vec<(Ticket, Asdu, Duration)>,
@@ -66,12 +67,8 @@ impl Notes {
         now: Duration,
     ) -> Result<(Self, Inherited)> {
         let found = seize(path);
-        let is_first =
-            last_holder.is_none() && found.as_ref().is_err_and(|why| why.kind() == io::ErrorKind::NotFound);
         let (blind_until, last_given) = match found.as_deref().ok().and_then(read_head) {
             Some((its, times)) if last_holder.is_none_or(|last| last == its) => times,
-            // A boot ends all notes, and a receiver with no disk then knows of no holder. The clock counts from the boot.
-            _ if is_first => (NEVER, Duration::ZERO),
             _ => (now + NEVER, now),
         };
         let mut inherited = Inherited {
@@ -112,6 +109,11 @@ impl Notes {
     /// The gateway goes on as another instance of its consumer.
     pub fn set_holder(&mut self, holder: u64) -> Result<()> {
         self.write(HOLDER_AT, &holder.to_le_bytes())
+    }
+
+    /// No earlier gateway has given a command, so successors are not blind either.
+    pub fn set_first(&mut self) -> Result<()> {
+        self.write(TIMES_AT, &[time_bytes(Duration::ZERO); 2].concat())
     }
 
     /// Notes a command that the RTU may answer `until` then. After an error, the RTU must not be given it.
@@ -221,7 +223,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("notes");
         let (mut first, inherited) = Notes::take_over(&path, 1, None, NOW).unwrap();
-        assert_eq!(inherited, Inherited::default());
+        assert_eq!(inherited.unanswered, []);
+        first.set_first().unwrap();
         for object in 1..=4 {
             first.note(Ticket([object; 16]), &command(object), NOW + NEVER / u32::from(object)).unwrap();
             first.strike(Ticket([2; 16])).unwrap();
@@ -251,7 +254,8 @@ mod tests {
     fn a_gateway_without_the_last_ones_notes_is_blind_and_so_is_its_successor() {
         let other_boot = |path: &Path| File::options().write(true).open(path)?.write_all_at(&[0; 8], 32);
         type Harm = fn(&Path) -> io::Result<()>;
-        let harms: [(Harm, Option<u64>); 5] = [
+        let harms: [(Harm, Option<u64>); 6] = [
+            (|path| fs::remove_file(path), None),
             (|path| fs::remove_file(path), Some(1)),
             (|path| fs::write(path, []), Some(1)),
             (|path| fs::write(path, []), None),
@@ -263,7 +267,7 @@ mod tests {
             let path = folder.path().join("notes");
             let blind_until =
                 |holder, last, now| Notes::take_over(&path, holder, last, now).unwrap().1.blind_until;
-            assert_eq!(blind_until(1, None, NOW), None);
+            Notes::take_over(&path, 1, None, NOW).unwrap().0.set_first().unwrap();
             harm(&path).unwrap();
             assert_eq!(blind_until(2, last_holder, NOW), Some(NOW + NEVER));
             assert_eq!(blind_until(3, Some(2), NOW + NEVER / 2), Some(NOW + NEVER));
@@ -272,10 +276,11 @@ mod tests {
     }
 
     #[test]
-    fn a_first_gateway_is_blind_for_the_first_minute_of_a_boot_and_needs_no_notes_to_work() {
+    fn a_gateway_needs_no_notes_to_work() {
         let path = Path::new("/proc/nowhere/notes");
         let (mut notes, inherited) = Notes::take_over(path, 1, None, NEVER / 2).unwrap();
-        assert_eq!(inherited.blind_until, Some(NEVER));
+        assert_eq!(inherited.blind_until, Some(NEVER / 2 + NEVER));
+        notes.set_first().unwrap();
         notes.note(Ticket([1; 16]), &command(1), NOW).unwrap();
     }
 }

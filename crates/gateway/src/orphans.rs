@@ -1,7 +1,7 @@
 //! Commands that an RTU may still answer, though the gateway that gave them has ended.
 //!
-//! Its successor usually has its [notes](crate::notes). But one that has lost those together with its receiver's disk takes itself
-//! for the first, and such an answer for an equal command's. Only the master's gateway then knows of both.
+//! A successor of release 0.6.0 has no [notes](crate::notes), and takes such an answer for an equal command's. This lets the two
+//! gateways be upgraded in either order, and goes when that release does.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -7,6 +7,7 @@ use rankcast_client::{Batch, Client, Endpoint, Error, Event, Kind, Start, Subscr
 use tokio::{
     net::TcpStream,
     sync::watch,
+    task::JoinSet,
     time::{sleep, sleep_until, timeout},
 };
 use tracing::{info, warn};
@@ -15,6 +16,7 @@ use crate::{
     asdu::cause,
     carrier::is_same_name,
     connection::Connection,
+    first,
     message::{Answer, CONSUMER, NEVER, Request, TO_CONFIRM, Ticket},
     notes::{self, Inherited, Notes},
     precedence::{Dates, FORGOTTEN, OVERTAKEN, Precedence},
@@ -31,10 +33,14 @@ const TO_CONNECT: Duration = Duration::from_secs(5);
 const TO_CROSS_MS: u32 = 1_000;
 /// The receiver is asked for them once a second.
 const TO_HEAR_OF_STREAMS: Duration = Duration::from_secs(2);
+/// How long the first request waits for the logs to show that there was no earlier gateway. It is valid for about three times that.
+const TO_READ_LOGS: Duration = Duration::from_secs(1);
 
 struct Gateway {
     receiver: Endpoint,
     notes: Notes,
+    /// While it is blind and has had no request: finds out whether it is the [`first`].
+    is_first: JoinSet<bool>,
     /// Tells this process's tickets from its predecessors'.
     run: u32,
     streams: watch::Receiver<Vec<String>>,
@@ -127,12 +133,9 @@ impl Gateway {
         let (notes, Inherited { unanswered, blind_until, last_given }) =
             Notes::take_over(&path, instance(&subscriber), last_holder, then)?;
         let instant = |time: Duration| Instant::now() + (time - then);
-        if let Some(until) = blind_until {
-            warn!(
-                "nothing shows which commands an earlier gateway left unanswered, as after a boot or a move. \
-                 So for {} s commands are carried out, but get no confirmation",
-                (until - then).as_secs()
-            );
+        let mut is_first = JoinSet::new();
+        if blind_until.is_some() {
+            is_first.spawn(first::has_had_no_command(receiver.clone(), subscribed.clone()));
         }
         let mut tickets = Tickets::new(blind_until.map(instant));
         for (ticket, command, until) in unanswered {
@@ -141,6 +144,7 @@ impl Gateway {
         Ok(Self {
             receiver,
             notes,
+            is_first,
             run: getrandom::u32()?,
             streams,
             precedence: Precedence::new(Instant::now().checked_sub(clock::now().saturating_sub(last_given))),
@@ -200,9 +204,31 @@ impl Gateway {
         }
         let Event { stream, kind } = event?;
         if let Kind::Batch(batch) = kind {
-            batch.set_taken(self.act(stream, &batch, rtu)?);
+            let is_taken = self.act(stream, &batch, rtu)?;
+            batch.set_taken(is_taken);
+            // No ticket has left yet, so this comes before any command.
+            if is_taken && !self.is_first.is_empty() {
+                self.see_if_first().await?;
+            }
         }
         Ok(self.subscriber.ack()?)
+    }
+
+    async fn see_if_first(&mut self) -> Result<()> {
+        let mut is_first = std::mem::take(&mut self.is_first);
+        if let Ok(Some(Ok(true))) = timeout(TO_READ_LOGS, is_first.join_next()).await {
+            (self.tickets.blind_until, self.precedence) = (None, Precedence::new(None));
+            return self.notes.set_first();
+        }
+        if let Some(left) = self.tickets.blind_until.and_then(|it| it.checked_duration_since(Instant::now()))
+        {
+            warn!(
+                "nothing shows which commands an earlier gateway left unanswered, as after a boot or a move. \
+                 So for {} s more, commands are carried out but get no confirmation",
+                left.as_secs()
+            );
+        }
+        Ok(())
     }
 
     /// Returns whether the batch was a request that nothing stood in the way of.

@@ -41,7 +41,7 @@ pub struct Tickets<A> {
     /// The commands whose confirmation is no longer expected, to strike out of the notes.
     pub closed: Vec<Ticket>,
     /// Until this time, the RTU may answer an earlier gateway's command that this one knows nothing of.
-    blind_until: Option<Instant>,
+    pub blind_until: Option<Instant>,
 }
 
 impl<A> Tickets<A> {

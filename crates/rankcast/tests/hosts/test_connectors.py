@@ -15,12 +15,12 @@ import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import c104
 import pytest
-from grid import LOG, RANKCAST, eventually, known_bug, sh
+from grid import LOG, RANKCAST, eventually, sh
 from test_iec104 import CONFIRMED, NEGATIVE, SIDES, TERMINATED, BareMaster, Plant
 
 RECEIVE = [RANKCAST, "file", "receive", "receiver-1", "inbox"]
@@ -772,13 +772,12 @@ def test_an_answer_from_before_its_gateways_restart_passes_for_no_equal_commands
     rtu.answer(slow, CONFIRMED | NEGATIVE)
     rtu.answer(again, CONFIRMED)
     eventually("its end", lambda: re.search("by the RTU|for an equal command", plant.log("master")[earlier:]))
-    with known_bug("the gateway takes itself for the first") if len(also) == 3 else nullcontext():
-        assert "by the RTU" not in plant.log("master")[earlier:]
-    # A restart costs no other command its answer, unless the gateway knows that its notes are lost.
+    assert "by the RTU" not in plant.log("master")[earlier:]
+    # A restart costs no other command its answer, unless the notes are lost.
     began = time.monotonic()
     master.send(2)
     rtu.answer(rtu.take(), CONFIRMED)
-    if also == [NOTES]:
+    if NOTES in also:
         eventually("the doubt", lambda: plant.log("master")[earlier:].count("its gateway restarted") == 2)
         time.sleep(began + 64 - time.monotonic())
         # Neither has answered the gateways' tests of its connection.
