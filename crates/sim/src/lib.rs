@@ -7,6 +7,7 @@ mod card;
 mod process;
 mod processor;
 mod shards;
+mod stalls;
 mod wire;
 mod world;
 

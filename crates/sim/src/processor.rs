@@ -61,6 +61,8 @@ pub struct Processor {
     /// The one that work is given to.
     core: usize,
     is_declared: bool,
+    /// Once in each such span, no round begins for a random part of it.
+    pub stall: Duration,
     used_ns: u64,
 }
 
@@ -68,7 +70,8 @@ impl Processor {
     pub fn new(share: Option<f64>, mesh: &Mesh, node: NodeId) -> Self {
         let cores = mesh.resources(node).cores;
         let (free_at_ns, is_declared) = (vec![0; cores.unwrap_or(1) as usize], cores.is_some());
-        let mut processor = Self { speed: 1.0, free_at_ns, core: 0, is_declared, used_ns: 0 };
+        let mut processor =
+            Self { speed: 1.0, free_at_ns, core: 0, is_declared, stall: Duration::ZERO, used_ns: 0 };
         processor.set_share(share, mesh);
         processor
     }

@@ -6,6 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_wire::Time;
 
+use crate::stalls;
+
 /// How much traffic a capped link queues before it drops, unless its conditions say.
 const QUEUE: Duration = Duration::from_millis(50);
 /// Datagrams that are due within this many microseconds stay one batch, which arrives with the last.
@@ -20,6 +22,8 @@ pub struct Conditions {
     pub jitter: Duration,
     /// The share of datagrams that are later still, and by how much.
     pub late: (f64, Duration),
+    /// Once in each span of this length, nothing arrives for a random part of it. What was due then comes together, in order.
+    pub stall: Duration,
     /// The share of datagrams that arrive twice.
     pub duplicates: f64,
     /// Bits a second, if capped.
@@ -67,6 +71,7 @@ pub struct Wire {
     /// They may change at any time.
     pub conditions: Conditions,
     rng: ChaCha8Rng,
+    seed: u32,
     losing: bool,
     /// Stands in for [`GRAIN`] while nothing reorders datagrams.
     ordered_grain: u64,
@@ -81,6 +86,7 @@ impl Wire {
             conditions,
             ordered_grain: GRAIN,
             rng: ChaCha8Rng::seed_from_u64(seed),
+            seed: seed as u32,
             losing: false,
             free_at_ns: 0,
             sent_bytes: 0,
@@ -156,7 +162,7 @@ impl Wire {
         let jitter = if jitter.is_zero() { jitter } else { jitter.mul_f64(self.rng.random()) };
         let late = if self.chance(late.0) { late.1 } else { Duration::ZERO };
         Fate::Arrives {
-            at: sent + delay + jitter + late,
+            at: stalls::wait_out(self.conditions.stall, self.seed.into(), sent + delay + jitter + late),
             flip: self.chance(corruption).then(|| self.rng.random()),
         }
     }

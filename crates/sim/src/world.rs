@@ -74,6 +74,7 @@ struct Host {
     keyring: Keyring,
     disk: MemoryDisk,
     cpu_share: Option<f64>,
+    stall: Duration,
     /// The totals of earlier runs.
     counted: Counters,
     cpu_time: Duration,
@@ -83,9 +84,22 @@ struct Host {
 
 impl Host {
     fn new(key: SecretKey, mesh: Mesh) -> Self {
-        let (next_key, previous_key, keyring, disk, cpu_share, counted, cpu_time, run, process) =
+        let (next_key, previous_key, keyring, disk, cpu_share, stall, counted, cpu_time, run, process) =
             Default::default();
-        Self { mesh, key, next_key, previous_key, keyring, disk, cpu_share, counted, cpu_time, run, process }
+        Self {
+            mesh,
+            key,
+            next_key,
+            previous_key,
+            keyring,
+            disk,
+            cpu_share,
+            stall,
+            counted,
+            cpu_time,
+            run,
+            process,
+        }
     }
 
     fn load_keys(&self) {
@@ -186,7 +200,8 @@ impl World {
                 held_keys: host.keys(),
                 entropy,
             };
-            let processor = (Processor::new(host.cpu_share, &host.mesh, node), self.placement.clone());
+            let mut processor = (Processor::new(host.cpu_share, &host.mesh, node), self.placement.clone());
+            processor.0.stall = host.stall;
             host.process = Some(Process::start(identity, host.keyring.clone(), host.run, processor, outside));
         }
     }
@@ -223,6 +238,11 @@ impl World {
         let host = self.shards.of_mut(node).host(node);
         host.cpu_share = share;
         host.process.iter_mut().for_each(|process| process.machine.processor.set_share(share, &host.mesh));
+    }
+
+    /// From its next start on, a node waits for a processor once in each such span, for a random part of it.
+    pub fn set_stall(&mut self, node: NodeId, span: Duration) {
+        self.shards.of_mut(node).host(node).stall = span;
     }
 
     /// Hands a client's request to a lane. A stopped node ignores it.

@@ -29,6 +29,7 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
         delay: Duration::from_secs_f64(conditions.delay_ms / 1e3),
         jitter: Duration::from_secs_f64(conditions.jitter_ms / 1e3),
         late: (conditions.late, Duration::from_secs_f64(conditions.late_ms / 1e3)),
+        stall: Duration::from_secs_f64(conditions.stall_ms / 1e3),
         duplicates: conditions.duplicates,
         capacity: conditions.capacity_mbit[usize::from(link.ends[1] == from)].map(|mbit| (mbit * 1e6) as u64),
         queue: None,

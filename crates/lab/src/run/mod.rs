@@ -123,6 +123,10 @@ pub fn run(
     out: Option<PathBuf>,
     status: &dyn Fn(String),
 ) -> Result<Option<Records>> {
+    anyhow::ensure!(
+        scenario.nodes.iter().all(|node| node.stall_ms == 0.0),
+        "only the simulator can stall a node: use `lab sim`, or leave its `stall_ms` out"
+    );
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, rustix::process::Rlimit { current: files.maximum, ..files })?;
     let pace = Pace::start(scenario, options)?;

@@ -112,6 +112,7 @@ impl Builder<'_> {
             site: table.site.clone(),
             position: table.position,
             cpu_share: table.cpu_share.map(cpu_share).transpose()?,
+            stall_ms: within("stall_ms", table.stall_ms.unwrap_or_default(), 0.0, 2000.0)?,
             store_mb: table.store_mb,
             resources: Resources { cores: table.cores, nic_mbit: table.nic_mbit, memory_mb: table.memory_mb },
             slow_readers: slow_readers.collect::<Result<_, _>>()?,

@@ -100,6 +100,9 @@ pub struct NodeSpec {
     /// The share of one core that it has while no fault starves it. With none, it has all that it needs.
     #[serde(default)]
     pub cpu_share: Option<f64>,
+    /// Once in so long, it waits for a processor for a random part of that time.
+    #[serde(default)]
+    pub stall_ms: f64,
     /// The size of its store, if not the default.
     #[serde(default)]
     pub store_mb: Option<u32>,
@@ -132,8 +135,20 @@ impl SlowReader {
 impl NodeSpec {
     /// A node with nothing but a name and a role.
     pub fn new(name: &str, role: Role) -> Self {
-        let (site, position, takes, cpu_share, store_mb, resources, slow_readers) = Default::default();
-        Self { name: name.into(), role, site, position, takes, cpu_share, store_mb, resources, slow_readers }
+        let (site, position, takes, cpu_share, stall_ms, store_mb, resources, slow_readers) =
+            Default::default();
+        Self {
+            name: name.into(),
+            role,
+            site,
+            position,
+            takes,
+            cpu_share,
+            stall_ms,
+            store_mb,
+            resources,
+            slow_readers,
+        }
     }
 
     /// A receiver's readers, by number. Reader 0 is the prompt one.
@@ -176,6 +191,9 @@ pub struct Conditions {
     pub late: f64,
     /// By how much.
     pub late_ms: f64,
+    /// Once in so long, nothing arrives for a random part of that time.
+    #[serde(default)]
+    pub stall_ms: f64,
     /// The share of datagrams that arrive twice.
     pub duplicates: f64,
     /// What each end may send, if there is a cap.

@@ -149,6 +149,7 @@ impl<'a> Simulation<'a> {
         }
         for (spec, &id) in scenario.nodes.iter().zip(mesh.nodes.keys()) {
             world.set_cpu_share(id, spec.cpu_share);
+            world.set_stall(id, std::time::Duration::from_secs_f64(spec.stall_ms / 1e3));
             start(&mut world, id);
         }
         let manifest =
