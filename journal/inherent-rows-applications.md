@@ -13,7 +13,7 @@ Several wrong answers and false alarms were called inherent: two pasts look the 
 | A fresh command is stale after a pause, a step or a boot | It holds. |
 | A bare number is taken at its word | It holds, unless bare numbers are refused altogether. |
 | A gap for others' expired batches | **Not inherent.** A rule ends the false alarm. It is not small, and is not built. |
-| A wait for an expired batch to a group | **Not inherent for its own publisher.** Not built. It holds for other programs, and for a receiver that missed a later batch. |
+| A wait for an expired batch to a group | **Not inherent for its own publisher.** That is mended. It holds for other programs, and for a receiver that missed a later batch. |
 
 The last two rows err on the safe side. They lose nothing, and give no false yes.
 
@@ -91,7 +91,7 @@ The state is 16 bytes a receiver, for good. It would have to go into keepers' ch
 
 | case | rule | verdict |
 | --- | --- | --- |
-| It went to a group, and its publisher waits. | The answer to a commit gives the batch's badges, or its signed header. The publisher shows that with its wait, as it shows `sent_to` today. | **It would work.** It changes the API and every client, for a wait that outlasts both the log's keeping and its writer. Not built. |
+| It went to a group, and its publisher waits. | The answer to a commit gives the batch's badges, or its signed header. The publisher shows that with its wait, as it shows `sent_to` today. | **It would work.** It has since [been built](bugs/receipts-are-lost-at-a-takeover.md#a-groups-expired-batch), and took one field in each direction. |
 | Another program waits. | Keep each batch's addressees for good, or ask the monitor's history. | The first grows without bound. A monitor is optional, and must not affect an answer. It holds. |
 | The receiver missed a later batch. | Take the receiver's word with no chain of hashes. | After a restore it confirms another batch of the same number. |
 | | Keep every batch's hash at both ends. | It grows without bound. It holds. |

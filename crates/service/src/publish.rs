@@ -8,12 +8,13 @@ use rankcast_client::{
     transport::{LEAST_OFFERS, OFFERS_BYTES, offer_weight},
 };
 use rankcast_node::{Handle, now};
-use rankcast_topology::StreamId;
+use rankcast_topology::{Directory, StreamId};
 use rankcast_wire::{
     Lane, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, names_weight},
     batch_hash, loaded_gap, request_fingerprint,
 };
+use tokio::sync::oneshot;
 use tonic::{Status, Streaming};
 
 use crate::{
@@ -153,7 +154,7 @@ struct Taken(u64);
 
 impl Taken {
     /// What the publisher may be told. It takes a call's outcomes in order.
-    fn judge(&mut self, proto::Outcome { request, kind }: proto::Outcome) -> proto::Outcome {
+    fn judge(&mut self, proto::Outcome { request, kind, addressees }: proto::Outcome) -> proto::Outcome {
         let kind = match kind {
             Some(outcome::Kind::NotSent(outcome::NotSent { reason, retry }))
                 if (1..=self.0).contains(&request) =>
@@ -166,7 +167,7 @@ impl Taken {
                 kind
             }
         };
-        proto::Outcome { request, kind }
+        proto::Outcome { request, kind, addressees }
     }
 }
 
@@ -304,6 +305,7 @@ impl Publisher {
         let proto::Offer { request, payload, valid_for_ms, made_us, to } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
             let repeats = request <= opened.last;
+            let is_addressed_repeat = repeats && !to.iter().all(|name| Directory::is_all(name));
             let (epoch, made) = (
                 Some(opened.term.epoch),
                 Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)),
@@ -320,12 +322,20 @@ impl Publisher {
                 payload,
             };
             submit(&self.node, Lane::Stream(self.stream), |ticket| Request::Publish { ticket, publish })
+                .map(|answer| if is_addressed_repeat { self.with_addressees(answer) } else { answer })
                 .map_err(|cause| Outcome::NotSent { reason: cause.to_string(), retry: true })
         });
         async move {
             let outcome = match answer {
                 Ok(answer) => match answer.await {
                     Ok(Answer::Outcome(outcome)) => outcome,
+                    Ok(Answer::Addressed(seq, to)) => {
+                        let addressees = to.bytes().to_vec().into();
+                        return proto::Outcome {
+                            addressees,
+                            ..to_proto(request, Outcome::Committed(Some(seq)))
+                        };
+                    }
                     Ok(other) => Outcome::Unknown { reason: failure(other).message().into() },
                     Err(_) => Outcome::Unknown { reason: "the source stopped before it knew".into() },
                 },
@@ -333,6 +343,23 @@ impl Publisher {
             };
             to_proto(request, outcome)
         }
+    }
+
+    /// Adds the addressees to the answer to a repeat. It keeps its first ones, which only the batch itself shows.
+    fn with_addressees(&self, answer: oneshot::Receiver<Answer>) -> oneshot::Receiver<Answer> {
+        let (node, lane, (reply, fuller)) =
+            (self.node.clone(), Lane::Stream(self.stream), oneshot::channel());
+        tokio::spawn(async move {
+            let Ok(mut answer) = answer.await else { return };
+            if let Answer::Outcome(Outcome::Committed(Some(seq))) = answer
+                && let Ok(addressed @ Answer::Addressed(..)) =
+                    ask(&node, lane, |ticket| Request::Addressees { ticket, seq }).await
+            {
+                answer = addressed;
+            }
+            let _ = reply.send(answer);
+        });
+        fuller
     }
 }
 
@@ -364,5 +391,5 @@ fn to_proto(request: u64, outcome: Outcome) -> proto::Outcome {
             refused: false,
         }),
     };
-    proto::Outcome { request, kind: Some(kind) }
+    proto::Outcome { request, kind: Some(kind), ..Default::default() }
 }

@@ -1,11 +1,11 @@
 //! The `Wait` call.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, wait_reply::Failure};
 use rankcast_node::{Handle, consumers};
-use rankcast_topology::{Directory, Mesh, StreamId};
+use rankcast_topology::{Directory, Mesh, NodeId, StreamId};
 use rankcast_wire::{
     Addressees, Lane,
     api::{Answer, Request},
@@ -46,18 +46,11 @@ fn read(
 ) -> Result<(StreamId, Wait), String> {
     let stream = own_stream(node, &request.stream).map_err(|status| status.message().to_owned())?;
     if !request.badges.is_empty() {
-        let who = present_names(mesh, &request.who, &request.badges, roster)?;
-        if request.sent_to == request.who {
-            request.sent_to.clone_from(&who);
-        }
-        request.who = who;
+        request.who = present_names(mesh, &request.who, &request.badges, roster)?;
     }
     let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
     let (all, others): (Vec<_>, Vec<_>) =
         request.who.iter().cloned().partition(|name| Directory::is_all(name));
-    // A group may have changed since.
-    let is_exact = |name: &String| Directory::is_all(name) || mesh.node_named(name.trim()).is_some();
-    let sent_to = Some(&request.sent_to).filter(|to| !to.is_empty() && to.iter().all(is_exact));
     let wait = Wait {
         seq: request.seq,
         replies: request.replies,
@@ -68,14 +61,34 @@ fn read(
         } else {
             names.resolve(mesh, stream, &others)?
         },
-        sent_to: sent_to.and_then(|to| match to.iter().all(|name| Directory::is_all(name)) {
-            true => Some(Addressees::EVERYONE),
-            false => Addressees::named(to, &names.resolve(mesh, stream, to).ok()?, mesh),
-        }),
+        sent_to: sent_to(&request, mesh, |to| names.resolve(mesh, stream, to).ok())?,
         taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
         timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
     };
     Ok((stream, wait))
+}
+
+/// Whom the client knows the batch to be for.
+fn sent_to(
+    request: &proto::WaitRequest,
+    mesh: &Mesh,
+    resolve: impl FnOnce(&[String]) -> Option<Arc<[NodeId]>>,
+) -> Result<Option<Addressees>, String> {
+    let proto::WaitRequest { badges, addressees, sent_to: names, .. } = request;
+    // A group may have changed since.
+    let is_exact = |name: &String| Directory::is_all(name) || mesh.node_named(name.trim()).is_some();
+    Ok(if !badges.is_empty() {
+        // The wait goes on for those whom a writer has already found among the addressees.
+        Some(Addressees::EVERYONE)
+    } else if !addressees.is_empty() {
+        Some(Addressees::shown(addressees).ok_or("`addressees` are not those of any outcome")?)
+    } else if names.is_empty() || !names.iter().all(is_exact) {
+        None
+    } else if names.iter().all(|name| Directory::is_all(name)) {
+        Some(Addressees::EVERYONE)
+    } else {
+        resolve(names).and_then(|receivers| Addressees::named(names, &receivers, mesh))
+    })
 }
 
 async fn answer(node: &Handle, (stream, wait): (StreamId, Wait), roster: Roster) -> Result<Waited, Failure> {

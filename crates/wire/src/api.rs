@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_topology::{Hash, StreamKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Epoch, Seq, Time};
+use crate::{Addressees, Batch, Epoch, Seq, Time};
 
 /// Ties replies to their request or subscription. The runtime picks it.
 pub type Ticket = u64;
@@ -27,6 +27,8 @@ pub enum Request {
     Takeover { ticket: Ticket },
     /// To a source: answers once some receivers have a batch.
     Wait { ticket: Ticket, wait: crate::receipt::Wait },
+    /// To a source: asks whom a committed batch is for.
+    Addressees { ticket: Ticket, seq: Seq },
     /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
     Taken { consumer: String, taken: Option<crate::taken::Taken> },
     /// To a receiver: says from where on batches wait for a consumer, if any can.
@@ -181,6 +183,9 @@ pub struct Reply {
 pub enum Answer {
     /// Answers [`Request::Publish`] and [`Request::Outcome`].
     Outcome(Outcome),
+    /// The batch of this number is committed, for these receivers. It answers [`Request::Addressees`], and the
+    /// [`Request::Publish`] that numbered a batch which is not for everyone.
+    Addressed(Seq, Addressees),
     /// Answers [`Request::LastRequest`].
     LastRequest(Numbering),
     /// Answers [`Request::LastRequest`] for an id that the log can no longer vouch for, with what to do.

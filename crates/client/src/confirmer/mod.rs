@@ -2,6 +2,7 @@
 
 mod line;
 mod receivers;
+mod sent;
 mod wait;
 
 use std::{
@@ -13,8 +14,9 @@ use std::{
 };
 
 use line::{Failure, Line};
-use rangemap::RangeMap;
 use receivers::Receivers;
+use sent::Sent;
+pub(crate) use sent::SentTo;
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
@@ -31,9 +33,6 @@ const LONGEST_SLICE: Duration = Duration::from_secs(2);
 const RETRIES_IN_A_SLICE: u32 = 5;
 /// How long the last slice's answer is waited for: the longest round trip that clients bear.
 const GRACE: Duration = Duration::from_millis(1500);
-/// How many runs of batches with the same addressees are remembered, and with how many names at most: 16 MB at worst.
-const MAX_SENT: usize = 16_384;
-const MAX_SENT_NAMES: usize = 16;
 /// Stands for never.
 const YEARS: Duration = Duration::from_secs(1 << 30);
 
@@ -49,8 +48,7 @@ struct Sources {
     writer: AtomicUsize,
     /// The highest version of the topology that any has gone by.
     newest: AtomicU64,
-    /// Whom its publisher's batches were for. A later writer cannot tell once they have expired.
-    sent_to: Mutex<RangeMap<u64, Vec<String>>>,
+    sent: Mutex<Sent>,
 }
 
 impl Confirmer {
@@ -62,7 +60,7 @@ impl Confirmer {
             lines,
             writer: 0.into(),
             newest: 0.into(),
-            sent_to: Mutex::default(),
+            sent: Mutex::default(),
         }))
     }
 
@@ -107,21 +105,13 @@ impl Confirmer {
         }
     }
 
-    /// Takes the addressees of a batch that has been committed, or none if it is for all.
-    pub(crate) fn note_sent(&self, seq: u64, to: Vec<String>) {
-        if to.len() > MAX_SENT_NAMES {
-            return;
-        }
-        let mut sent_to = self.sent_to();
-        sent_to.insert(seq..seq + 1, if to.is_empty() { vec!["all".into()] } else { to });
-        if let Some((oldest, _)) = sent_to.first_range_value().filter(|_| sent_to.len() > MAX_SENT) {
-            let oldest = oldest.clone();
-            sent_to.remove(oldest);
-        }
+    /// Takes the addressees of a batch that its publisher has committed.
+    pub(crate) fn note_sent(&self, seq: u64, to: SentTo) {
+        self.sent().push(seq, to);
     }
 
-    fn sent_to(&self) -> MutexGuard<'_, RangeMap<u64, Vec<String>>> {
-        self.0.sent_to.lock().unwrap_or_else(PoisonError::into_inner)
+    fn sent(&self) -> MutexGuard<'_, Sent> {
+        self.0.sent.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// How the wait stands once it is over.
@@ -139,9 +129,9 @@ impl Confirmer {
             stream: stream.clone(),
             seq,
             replies: take.is_some(),
-            sent_to: self.sent_to().get(&seq).cloned().unwrap_or_default(),
             ..wait.request.clone()
         };
+        self.sent().get(seq).inspect(|to| to.show(&mut request));
         let mut standing = Err(Error::Unavailable("no source has said in time who has the batch".into()));
         let ((answers, mut answered), mut slice, began) =
             (mpsc::unbounded_channel(), FIRST_SLICE, Instant::now());
@@ -189,9 +179,6 @@ impl Confirmer {
                     }
                     (request.who, request.badges) = (reply.lacking.clone(), reply.badges.clone());
                     request.roster.clone_from(&reply.roster);
-                    if reply.lacking.len() <= MAX_SENT_NAMES {
-                        request.sent_to.clone_from(&reply.lacking);
-                    }
                     (serving, asks[source], slice) = (Some(source), Some(now), LONGEST_SLICE.min(2 * slice));
                     standing = Ok(reply);
                 }

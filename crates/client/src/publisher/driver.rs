@@ -20,7 +20,8 @@ use super::{
     random,
 };
 use crate::{
-    Client, Error, Outcome, clock,
+    Client, Confirmer, Error, Outcome, clock,
+    confirmer::SentTo,
     endpoint::{Rotation, TO_NOTICE},
     proto::{self, outcome},
 };
@@ -37,6 +38,8 @@ pub(super) struct Driver {
     /// Unless the stream was given, it is that of the first source that answers.
     pub(super) publisher: proto::Publisher,
     pub(super) instance: u64,
+    /// It hears whom each committed batch was for, once the publisher has opened.
+    pub(super) confirmer: Option<Confirmer>,
     /// That of its first opening, which ranks it among programs with the same id.
     ticket: Option<proto::Ticket>,
     give_up_after: Duration,
@@ -69,6 +72,7 @@ impl Driver {
             sources,
             publisher,
             instance,
+            confirmer: None,
             ticket: None,
             give_up_after,
             queue,
@@ -398,8 +402,16 @@ impl Driver {
         let oldest = oldest.ok_or_else(|| Error::unexpected("an outcome out of order"))?;
         let (is_unchecked, is_refused) =
             unknown(&outcome).map_or((false, false), |it| (it.unchecked, it.refused));
+        let addressees = outcome.addressees.to_vec();
         let result = match outcome.into() {
             Outcome::Committed(seq) => {
+                if let Some((confirmer, seq)) = self.confirmer.as_ref().zip(seq) {
+                    let named = SentTo::Named(std::mem::take(&mut oldest.offer.to));
+                    confirmer.note_sent(
+                        seq,
+                        if addressees.is_empty() { named } else { SentTo::Signed(addressees) },
+                    );
+                }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
                 Ok(Committed { seq })
             }

@@ -88,8 +88,9 @@ impl PublisherBuilder {
             room: Arc::new(Semaphore::new(self.window.unwrap_or(OFFERS_BYTES))),
             sources: self.window.is_none().then_some(call.window),
         };
-        tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let confirmer = Confirmer::new(&name.stream, sources);
+        driver.confirmer = Some(confirmer.clone());
+        tokio::spawn(driver.run(call, Arc::clone(&ended)));
         Ok(Publisher {
             confirmer,
             addresses,
@@ -311,12 +312,12 @@ impl Publisher {
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
-        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
+        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
-        Ok(Receipt { request, to, outcome: receipt, confirmer: self.confirmer.clone() })
+        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone() })
     }
 }
 
@@ -350,7 +351,6 @@ pub struct Receipt {
     /// The publisher's number for the batch.
     pub request: u64,
     outcome: oneshot::Receiver<Result<Committed, Error>>,
-    to: Vec<String>,
     confirmer: Confirmer,
 }
 
@@ -374,10 +374,6 @@ impl Future for Receipt {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let outcome = Pin::new(&mut self.outcome).poll(context);
-        if let Poll::Ready(Ok(Ok(Committed { seq: Some(seq) }))) = outcome {
-            let to = std::mem::take(&mut self.to);
-            self.confirmer.note_sent(seq, to);
-        }
         outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(Error::Unknown(RUNTIME_STOPPED.into()))))
     }
 }

@@ -263,7 +263,11 @@ impl Intake {
                         let made = made.unwrap_or(Time::NEVER).min(clock.at(arrived));
                         let seq = register.number(receipt);
                         let batch = batch.sealed(&self.keys, seq, fingerprint);
-                        (committed(Some(seq)), all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))
+                        let answer = match &batch.info().to {
+                            to if to.is_everyone() => committed(Some(seq)),
+                            to => Answer::Addressed(seq, to.clone()),
+                        };
+                        (answer, all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))
                     }
                 }
             }
@@ -304,7 +308,7 @@ impl Intake {
             self.pending.extract_if(.., |pending| now.since(pending.since) >= span)
         {
             reply.answer = match reply.answer {
-                Answer::Outcome(_) => unknown(reason.into()),
+                Answer::Outcome(_) | Answer::Addressed(..) => unknown(reason.into()),
                 _ => Answer::Failed(reason.into()),
             };
             out.reply(reply);

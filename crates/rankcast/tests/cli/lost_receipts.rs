@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use rankcast_client::{Confirmer, Unconfirmed, Wait};
+use rankcast_client::{Confirmer, Publisher, Unconfirmed, Wait};
 
 use crate::{
     grid::{Grid, PATIENCE, copy, eventually},
+    receipts::with_a_group,
     taken::{breakers, confirmer, has, next_batch, settled, took},
 };
 
@@ -21,6 +22,44 @@ async fn a_new_writer_confirms_runs_that_ended_before_it_and_before_a_restart_of
     for wait in [took(), has()] {
         assert_eq!(confirmer(&grid).wait(1, &wait).await, Ok(()));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_writer_answers_a_publisher_for_the_members_that_its_expired_batches_went_to() {
+    let mut grid = with_a_group();
+    grid.publish("first");
+    let mut publisher = Publisher::temporary(grid.endpoints(["source-1", "standby-1"])).open().await.unwrap();
+    let mut send = async || publisher.send_to(["east"], "x".into(), None).await.unwrap().await.unwrap();
+    assert_eq!(send().await.seq, Some(2));
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ngroups = ['east']\n");
+    grid.ok("topology apply --yes --wait 50s");
+    grid.kill("receiver-2");
+    assert_eq!(send().await.seq, Some(3));
+    grid.pipe("publish source-1 --timeout 50s --wait receiver-1", b"last");
+    eventually("the order", || grid.run("log expire north --before 4 --yes --wait 0s", b"").status.success());
+    eventually("the expiry", || {
+        grid.ok("subscribe receiver-1 --from oldest --count 1 --format lines") == "last\n"
+    });
+    // Keepers return an expired batch for a little longer, and a writer holds on to one that it has fetched.
+    grid.kill("source-1");
+    let (brief, began) = (Wait::all().timeout(Duration::from_secs(2)), std::time::Instant::now());
+    loop {
+        eventually("the takeover", || grid.run("takeover standby-1", b"").status.success());
+        let stranger = confirmer(&grid).wait(2, &brief).await;
+        if stranger.as_ref().is_err_and(|error| error.to_string().contains("cannot tell whom it is for")) {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "{stranger:?}");
+        grid.kill("standby-1");
+        grid.start("standby-1");
+    }
+
+    let (confirmer, wait) = (publisher.confirmer(), Wait::all().timeout(PATIENCE / 6));
+    assert_eq!(confirmer.wait(2, &wait).await, Ok(()));
+    let refusal = confirmer.wait(2, &Wait::of(["east"])).await.unwrap_err();
+    assert!(refusal.to_string().contains("is not addressed to receiver-2"), "{refusal}");
+    let lacking = Unconfirmed::Lacking { seq: 3, receivers: vec!["receiver-2".into()] };
+    assert_eq!(confirmer.wait(3, &brief).await, Err(lacking));
 }
 
 #[tokio::test(flavor = "multi_thread")]

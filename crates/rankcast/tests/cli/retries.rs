@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Streaming;
 
-use crate::{grid::Grid, outcomes::channel};
+use crate::{grid::Grid, outcomes::channel, receipts::with_a_group};
 
 struct Call {
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
@@ -18,7 +18,11 @@ struct Call {
 
 impl Call {
     async fn open(grid: &Grid) -> Self {
-        let mut stub = RankcastClient::new(channel(grid, "source-1/api.sock").await);
+        Self::open_at(grid, "source-1/api.sock").await
+    }
+
+    async fn open_at(grid: &Grid, socket: &str) -> Self {
+        let mut stub = RankcastClient::new(channel(grid, socket).await);
         let (requests, outgoing) = mpsc::unbounded_channel();
         let publisher = Some(proto::Publisher { id: "dispatch".into(), ..Default::default() });
         let open = Some(proto::Open { publisher, instance: 7, ..Default::default() });
@@ -29,8 +33,12 @@ impl Call {
     }
 
     async fn offer(&mut self, offer: proto::Offer) -> Kind {
+        self.outcome(offer).await.kind.unwrap()
+    }
+
+    async fn outcome(&mut self, offer: proto::Offer) -> proto::Outcome {
         self.requests.send(proto::PublishRequest { open: None, offers: vec![offer] }).unwrap();
-        self.replies.message().await.unwrap().unwrap().outcomes.remove(0).kind.unwrap()
+        self.replies.message().await.unwrap().unwrap().outcomes.remove(0)
     }
 }
 
@@ -86,4 +94,17 @@ async fn no_offer_of_a_committed_number_is_told_that_it_was_not_sent() {
             "{outcome:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_retry_at_a_new_writer_is_told_its_first_addressees_though_the_group_has_grown() {
+    let grid = with_a_group();
+    let offer = |request| proto::Offer { request, to: vec!["east".into()], ..command() };
+    let first = Call::open(&grid).await.outcome(offer(1)).await;
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ngroups = ['east']\n");
+    grid.ok("topology apply --yes --wait 50s");
+    grid.ok("takeover standby-1");
+    let mut call = Call::open_at(&grid, "standby-1/api.sock").await;
+    assert_eq!(call.outcome(offer(1)).await, first);
+    assert!(![&b""[..], &call.outcome(offer(2)).await.addressees].contains(&&first.addressees[..]));
 }

@@ -75,8 +75,7 @@ struct Term {
     commits: Commits,
     claims: Claims,
     addresses: Addresses,
-    /// The waits that have not begun, as their batches' addressees are not known yet. Each has the time when it came.
-    pending: Vec<(Ticket, Wait, Time)>,
+    pending: Vec<Pending>,
     /// So many of the first of those have been looked up in vain, and are not again before this time.
     resting: (usize, Time),
     /// Whether an input has come since, which may have brought their batches.
@@ -93,6 +92,15 @@ struct Term {
     review: Option<Time>,
 }
 
+/// A request that needs a batch's addressees, which are not known yet.
+struct Pending {
+    ticket: Ticket,
+    seq: Seq,
+    /// The wait that then begins, unless it asks only for those.
+    wait: Option<Wait>,
+    came: Time,
+}
+
 impl Tally {
     /// The part for one stream.
     pub fn new(me: &Identity, stream: StreamId) -> Self {
@@ -107,7 +115,7 @@ impl Tally {
             ended
                 .waits
                 .tickets()
-                .chain(ended.pending.iter().map(|&(ticket, ..)| ticket))
+                .chain(ended.pending.iter().map(|pending| pending.ticket))
                 .for_each(|ticket| out.reply(Reply { ticket, answer: Answer::Failed(NOT_WRITER.into()) }));
         }
         if let (None, Some(epoch)) = (&self.term, epoch)
@@ -175,9 +183,9 @@ impl Tally {
 }
 
 impl Term {
-    /// Queues a wait, or returns why it cannot.
-    fn admit(&mut self, ticket: Ticket, wait: Wait, now: Time) -> Option<Answer> {
-        let seq = wait.seq;
+    /// Queues a request, or returns why it cannot.
+    fn admit(&mut self, pending: Pending) -> Option<Answer> {
+        let seq = pending.seq;
         if !(1..self.commits.next()).contains(&seq) {
             // A later writer may have.
             return Some(Answer::Failed(format!("this source has committed no batch as number {seq}")));
@@ -186,7 +194,7 @@ impl Term {
         } else if self.waits.len() + self.pending.len() >= MAX_WAITS {
             return Some(Answer::Failed(format!("this source has {MAX_WAITS} waits open")));
         }
-        self.pending.push((ticket, wait, now));
+        self.pending.push(pending);
         None
     }
 
@@ -199,20 +207,21 @@ impl Term {
     ) {
         self.is_look_owed = out.now < self.resting.1;
         let first = if self.is_look_owed { self.resting.0 } else { 0 };
-        for (ticket, wait, came) in self.pending.split_off(first) {
-            let told = || wait.sent_to.clone().filter(|_| has_expired(wait.seq));
-            let answer = match self.addresses.get(wait.seq).or_else(told).or_else(|| look_up(wait.seq, out)) {
-                Some(to) => match wait.for_batch_to(&to, mesh) {
+        for Pending { ticket, seq, wait, came } in self.pending.split_off(first) {
+            let told = || wait.as_ref()?.sent_to.clone().filter(|_| has_expired(seq));
+            let answer = match (self.addresses.get(seq).or_else(told).or_else(|| look_up(seq, out)), wait) {
+                (Some(to), None) => Some(Answer::Addressed(seq, to)),
+                (Some(to), Some(wait)) => match wait.for_batch_to(&to, mesh) {
                     Ok(wait) => self.begin(ticket, wait, came, out),
                     Err(refusal) => Some(Answer::Waited(Err(refusal))),
                 },
-                None if out.now < came + LOOKUP => {
-                    self.pending.push((ticket, wait, came));
+                // An outcome waits for the answer, and no keeper returns a batch that has expired.
+                (None, wait) if out.now < came + LOOKUP && (wait.is_some() || !has_expired(seq)) => {
+                    self.pending.push(Pending { ticket, seq, wait, came });
                     None
                 }
-                None => Some(Answer::Failed(format!(
-                    "no keeper has returned batch {}, so this source cannot tell whom it is for",
-                    wait.seq
+                (None, _) => Some(Answer::Failed(format!(
+                    "no keeper has returned batch {seq}, so this source cannot tell whom it is for"
                 ))),
             };
             answer.into_iter().for_each(|answer| out.reply(Reply { ticket, answer }));
@@ -334,10 +343,14 @@ impl Part for Tally {
     }
 
     fn request(&mut self, request: Request, out: &mut Outbox) -> Option<Request> {
-        let Request::Wait { ticket, wait } = request else { return Some(request) };
+        let (ticket, seq, wait) = match request {
+            Request::Wait { ticket, wait } => (ticket, wait.seq, Some(wait)),
+            Request::Addressees { ticket, seq } => (ticket, seq, None),
+            other => return Some(other),
+        };
         let answer = match &mut self.term {
             None => Answer::Failed(NOT_WRITER.into()),
-            Some(term) => term.admit(ticket, wait, out.now)?,
+            Some(term) => term.admit(Pending { ticket, seq, wait, came: out.now })?,
         };
         out.reply(Reply { ticket, answer });
         None
@@ -355,7 +368,7 @@ impl Part for Tally {
 
     fn deadline(&self) -> Option<Time> {
         let term = self.term.iter().flat_map(|term| {
-            let lapse = term.pending.first().map(|&(.., came)| term.resting.1.max(came + LOOKUP));
+            let lapse = term.pending.first().map(|first| term.resting.1.max(first.came + LOOKUP));
             [term.review, term.waits.deadline(), lapse, term.is_look_owed.then_some(term.resting.1)]
         });
         earliest(term.chain([self.forwarder.deadline()]))

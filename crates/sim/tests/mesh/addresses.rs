@@ -81,7 +81,7 @@ impl Grid {
     fn is_committed(&mut self, source: &str, request: u64, to: &[&str], valid_for_ms: Option<u32>) -> bool {
         self.offer(source, request, to, valid_for_ms);
         match &self.wait(1)[..] {
-            [Answer::Outcome(Outcome::Committed(_))] => true,
+            [Answer::Outcome(Outcome::Committed(_)) | Answer::Addressed(..)] => true,
             [Answer::Outcome(Outcome::NotSent { retry: false, .. })] => false,
             other => panic!("{other:?}"),
         }
@@ -304,7 +304,7 @@ fn a_source_that_missed_a_change_of_groups_commits_nothing_until_it_has_that_ver
     is_deaf.store(false, Relaxed);
     grid.wait(15);
     grid.offer("s", 1, &["east"], None);
-    assert!(grid.wait(1).iter().any(|it| matches!(it, Answer::Outcome(Outcome::Committed(_)))));
+    assert!(grid.wait(1).iter().any(|it| matches!(it, Answer::Addressed(..))));
 }
 
 #[test]
@@ -321,7 +321,7 @@ fn a_change_of_groups_beyond_a_fork_holds_up_only_groups_batches_and_only_from_m
         grid.wait(8);
         assert!(grid.is_committed("s", request, &["x"], None));
         grid.offer("s", request + 1, &["east"], None);
-        assert_eq!(matches!(grid.wait(1)[..], [Answer::Outcome(Outcome::Committed(_))]), keeper == "s-k1");
+        assert_eq!(matches!(grid.wait(1)[..], [Answer::Addressed(..)]), keeper == "s-k1");
     }
 }
 

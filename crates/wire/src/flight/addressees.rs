@@ -199,9 +199,14 @@ impl Addressees {
         Some((form, postcard::from_bytes(rest).unwrap_or_default()))
     }
 
-    /// Everyone takes no byte.
-    pub(super) fn bytes(&self) -> &[u8] {
+    /// As they are signed. Everyone takes no byte.
+    pub fn bytes(&self) -> &[u8] {
         self.0.as_deref().unwrap_or_default()
+    }
+
+    /// Reads [`bytes`](Self::bytes) that a client has kept, if they name anybody.
+    pub fn shown(bytes: &[u8]) -> Option<Self> {
+        Self::from_bytes(bytes).filter(|to| !to.ids().is_empty())
     }
 
     pub(super) fn from_bytes(bytes: &[u8]) -> Option<Self> {
