@@ -184,7 +184,10 @@ impl Control {
     fn watch_queue(&mut self, sample: Sample, terms: &Terms) -> Option<Duration> {
         self.least = self.least.min(sample.least);
         let own = Duration::from_secs_f64(2.0 * terms.mtu as f64 / self.estimator.known()).max(HOST_DELAY);
-        self.queue = sample.least.saturating_sub(self.least + self.reports.far.wait() + own);
+        self.queue = match self.reports.near.is_starved() || self.reports.far.is_starved() {
+            true => Duration::ZERO,
+            false => sample.least.saturating_sub(self.least + self.reports.far.wait() + own),
+        };
         self.timed_at.take_if(|at| sample.sent >= *at).map(|_| self.queue.min(LATELY))
     }
 

@@ -40,6 +40,11 @@ impl Report {
     pub fn wait(self) -> Duration {
         self.hold + self.lag
     }
+
+    /// Whether the node is further behind than a report can say. A round trip then shows nothing of the path.
+    pub fn is_starved(self) -> bool {
+        self.lag >= MOST_LAG
+    }
 }
 
 /// One session's reports.

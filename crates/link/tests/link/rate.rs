@@ -276,3 +276,17 @@ fn a_burst_and_then_single_datagrams_do_not_pass_for_a_slow_line() {
         }
     }
 }
+
+#[test]
+fn a_starved_end_does_not_pass_for_a_slow_line() {
+    for starved in [0, 1] {
+        let (mut pair, gauge) = link(1, |_| {});
+        for step in 0..300 {
+            pair.ends[starved].lag = ms(step.min(150) * 2);
+            pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_400]); if step % 20 == 0 { 100 } else { 1 }]);
+            assert!(pair.send(0, LANE, Topic::Repair, vec![0; 30]));
+            pair.run(ms(30));
+            assert_eq!(gauge.path().rate, None, "at step {step}");
+        }
+    }
+}

@@ -7,6 +7,7 @@ mod convictions;
 mod crowds;
 mod flood;
 mod forks;
+mod formats;
 mod growth;
 mod history;
 mod hostile;

@@ -68,12 +68,12 @@ fn hub(receivers: usize) -> Sample {
 #[should_panic(expected = "known bug: a starved relay loses sessions")]
 fn a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones() {
     // It is always busy at each share, but how late that makes batches varies widely.
-    // So shares are tried until three have left it seconds behind, and sessions must hold at every one.
-    let delays = [0.012, 0.011, 0.009, 0.0105, 0.01, 0.0095, 0.0115, 0.0085, 0.008, 0.0075]
+    // So shares are tried until five have left it seconds behind, and sessions must hold at every one.
+    let delays = [0.0087, 0.00895, 0.012, 0.011, 0.009, 0.0105, 0.01, 0.0095, 0.0115, 0.0085, 0.008, 0.0075]
         .into_iter()
         .map(keeps_and_starts_sessions);
-    let behind = delays.filter(|&delay| delay > Duration::from_secs(3)).take(3).count();
-    assert_eq!(behind, 3, "it was not starved");
+    let behind = delays.filter(|&delay| delay > Duration::from_secs(3)).take(5).count();
+    assert_eq!(behind, 5, "it was not starved");
 }
 
 /// Returns the worst delay of a batch.
