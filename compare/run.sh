@@ -1,5 +1,5 @@
 #!/bin/bash
-# Compares rankcast with Zenoh and NATS, at 0.1% loss and with none, and its Python client with nats-py.
+# Compares rankcast with Aeron, Zenoh and NATS, at 1% loss, 0.1% and none, and its Python client with nats-py.
 #
 #     compare/run.sh FOLDER [SECONDS [REPEATS]]
 #
@@ -17,10 +17,13 @@ PATH=$CARGO_TARGET_DIR/$profile:$PATH
 climb() {
     compare run --loss "$1" --systems "$2" --rates "$3" --congestion cubic --seconds "$seconds" --repeats "$repeats" --climb >> "$out/runs.jsonl"
 }
+climb 0.01 rankcast 2000,3500,5000,7000,9000
+climb 0.01 aeron-striped 2000,3000,4000,5000
 climb 0.001 rankcast 1000,2000,3500,5000,7000
 climb 0.001 zenoh-quic 50,100,150,250,500
 climb 0.001 nats-republish 25,50,100,200
 climb 0 rankcast 2000,3500,5000,7000,9000
+climb 0 aeron 3500,5000,6000,7000,9000
 climb 0 zenoh-low-latency 3500,7000,9000,12000
 climb 0 nats-republish 500,1000,2000,3500
 compare table "$out/runs.jsonl"

@@ -1,4 +1,4 @@
-//! Measures rankcast, Zenoh and NATS JetStream over the same emulated links. See `docs/alternatives.md`.
+//! Measures rankcast, Aeron, Zenoh and NATS JetStream over the same emulated links. See `docs/alternatives.md`.
 
 mod client;
 mod load;
@@ -15,11 +15,11 @@ use clap::{Args, Parser};
 
 use crate::{
     net::{Congestion, Shape},
-    systems::System,
+    systems::{System, aeron},
     trial::{Setting, Trial},
 };
 
-/// Measures rankcast, Zenoh and NATS JetStream over three emulated hops. It needs root.
+/// Measures rankcast, Aeron, Zenoh and NATS JetStream over three emulated hops. It needs root.
 #[derive(Parser)]
 enum Command {
     /// Runs each system at each rate, and prints one line of JSON for each run
@@ -42,6 +42,12 @@ enum Command {
     /// A run's publisher or subscriber
     #[command(hide = true)]
     Client { orders: String },
+    /// One of Aeron's media drivers
+    #[command(hide = true)]
+    AeronDriver,
+    /// The program on one of Aeron's relays
+    #[command(hide = true)]
+    AeronRelay { spread: aeron::Spread, index: usize, folder: PathBuf },
 }
 
 #[derive(Args)]
@@ -76,6 +82,8 @@ fn main() -> Result<()> {
         }),
         Command::Table { files } => table::print(&files),
         Command::Client { orders } => client::run(&serde_json::from_str(&orders)?),
+        Command::AeronDriver => aeron::drive(),
+        Command::AeronRelay { spread, index, folder } => aeron::relay(&folder, index, spread),
     }
 }
 

@@ -1,6 +1,6 @@
 //! One run: a new network, one system on it, and one rate.
 
-use std::{path::Path, time::Duration};
+use std::{os::unix::fs::symlink, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -66,6 +66,8 @@ impl Trial {
 
     fn run_in(self, folder: &Path) -> Result<Outcome> {
         let Self { system, rate, setting: Setting { seconds, shape } } = self;
+        let memory = tempfile::Builder::new().prefix("compare-").tempdir_in("/dev/shm")?;
+        symlink(memory.path(), folder.join("memory"))?;
         let net = Network::new(shape)?;
         let mut servers = system.start(&Site { net: &net, folder, rate, loss: shape.loss })?;
         let roles = [None].into_iter().chain((0..SUBSCRIBERS.len()).map(Some));

@@ -1,5 +1,6 @@
 //! The systems under test: how each one's servers are set up, and how its clients connect.
 
+pub mod aeron;
 mod nats;
 mod rankcast;
 mod zenoh;
@@ -15,7 +16,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use self::{nats::Delivery, zenoh::Transport};
+use self::{aeron::Spread, nats::Delivery, zenoh::Transport};
 use crate::{
     client::{self, Messages},
     net::{Host, Network},
@@ -40,12 +41,17 @@ pub enum System {
     NatsMirror,
     /// The stream republishes what it has stored, and subscribers have no consumer
     NatsRepublish,
+    /// A media driver on each host, and one Aeron stream
+    Aeron,
+    /// The same, with each message cut over 34 streams
+    AeronStriped,
 }
 
 enum Family {
     Rankcast,
     Zenoh(Transport),
     Nats(Delivery),
+    Aeron(Spread),
 }
 
 impl System {
@@ -58,6 +64,8 @@ impl System {
             Self::Nats => Family::Nats(Delivery::Consumers),
             Self::NatsMirror => Family::Nats(Delivery::Mirror),
             Self::NatsRepublish => Family::Nats(Delivery::Republish),
+            Self::Aeron => Family::Aeron(Spread::Whole),
+            Self::AeronStriped => Family::Aeron(Spread::Striped),
         }
     }
 
@@ -67,6 +75,7 @@ impl System {
             Family::Rankcast => rankcast::start(site),
             Family::Zenoh(transport) => zenoh::start(site, transport),
             Family::Nats(delivery) => nats::start(site, delivery),
+            Family::Aeron(spread) => aeron::start(site, spread),
         }
     }
 
@@ -76,6 +85,7 @@ impl System {
             Family::Rankcast => client::publish(rankcast::publisher(folder).await?).await,
             Family::Zenoh(transport) => client::publish(zenoh::publisher(folder, transport).await?).await,
             Family::Nats(delivery) => client::publish(nats::publisher(delivery).await?).await,
+            Family::Aeron(spread) => client::publish(aeron::publisher(folder, spread)?).await,
         }
     }
 
@@ -85,6 +95,7 @@ impl System {
             Family::Rankcast => rankcast::subscribe(folder, index).await,
             Family::Zenoh(transport) => zenoh::subscribe(folder, transport).await,
             Family::Nats(delivery) => nats::subscribe(delivery).await,
+            Family::Aeron(spread) => aeron::subscribe(folder, index, spread).await,
         }
     }
 }
@@ -92,6 +103,7 @@ impl System {
 /// Where a run's servers go, and what an operator would know when setting them up.
 pub struct Site<'a> {
     pub net: &'a Network,
+    /// Its `memory` is a folder in memory.
     pub folder: &'a Path,
     pub rate: u32,
     pub loss: f64,

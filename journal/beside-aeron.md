@@ -1,0 +1,37 @@
+# Beside Aeron
+
+Zenoh and NATS ride on TCP or QUIC, so loss decides their figures, and beating them tenfold says little. Aeron is built for this job: UDP, mapped logs that already hold wire frames, and threads that spin.
+It is the strongest peer that we know, so `compare/` now has it, set up as well as we could.
+
+## What a first trial found
+
+That trial ran Aeron 1.54's C driver and rankcast 0.6.0 in turns on 20 cores of a shared Zen 5, with a throwaway program in C for the clients. These are the highest rates, in messages of 48,000 B a second, whose p99.9 stayed within 50 ms.
+
+| loss | rankcast 0.6.0 | Aeron, one stream | Aeron at its best |
+| --- | --- | --- | --- |
+| none | 3,500, in two runs of three | 2,500 | 6,000 |
+| 1% | 3,000 | 300 | 3,000 |
+
+rankcast stopped at the same rate whatever the loss, on under 6 of the 20 cores, which pointed to a serial stage.
+
+| setting | what it did, in one short run each |
+| --- | --- |
+| A core for each spinning thread | At 7,000 a second on clean links, 15 ms where unpinned threads were 1.8 s late. |
+| A driver for each subscriber on the last relay | 6,000 in place of 2,500 to 3,000: one thread could not send three copies, as Aeron uses no segmentation offload. |
+| Asking for a gap after 1 µs, and again soon | At 1% loss and 200 a second, 92 ms in place of 216. |
+| Cutting each message over 34 streams | 3,000 in place of 300 at 1% loss. A stream asks for one gap at a time, so a round trip of 4 ms mends about 250 a second. |
+| With that: reading feedback in every round, fewer status messages, asking again after 5 ms, and 8 packets a call | Without them, striping collapsed at 4,000 to 6,000. |
+| Frames of 8 or 16 KB, as IP fragments | No gain that held, and 1.5 bytes on the wire for each at 1% loss. Left out. |
+| Relays that check for room before they poll | One that blocked on a full stream starved the others. |
+
+The emulator had to change too, since Aeron sends lone packets where the others send bundles. It now has a thread for each direction of each link, naps on a busy link in place of waking for each packet, and joins packets that are due together. Each run reports how busy its busiest thread was.
+
+## How it is built in
+
+| option | verdict |
+| --- | --- |
+| Keep the program in C | It had its own copy of making, checking and scoring messages, so the two systems would not have been judged by the same code. |
+| `aeron-rs`, a client in pure Rust | It needs no C toolchain, but it is not Aeron's own client, so a poor figure could be its fault. |
+| **`rusteron-media-driver`** | Built. It compiles Aeron's own C driver and client. CI pays for that with CMake and libclang. |
+
+Relays pass each datagram on as it comes, and do not put messages together first as the trial's did.
