@@ -4,6 +4,7 @@
 
 mod agenda;
 mod card;
+mod meter;
 mod process;
 mod processor;
 mod shards;
@@ -12,6 +13,7 @@ mod wire;
 mod world;
 
 pub use card::Card;
+pub use meter::Meter;
 pub use rankcast_driver::Placement;
 pub use wire::{Conditions, Group, Wire};
 pub use world::{Factory, Happening, WALL_START, World};

@@ -5,47 +5,50 @@ use std::time::Duration;
 use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Counter, Time};
 
-/// Nanoseconds on one Zen 5 core: for each of a thing, and for each thousand of its bytes.
+use crate::Meter;
+
+/// What a [`Meter`] calls such things, and nanoseconds on one Zen 5 core: for each, and for each thousand of its bytes.
 #[derive(Clone, Copy)]
-pub struct Cost(u64, u64);
+pub struct Cost(&'static str, u64, u64);
 
 /// The table of costs. `journal/simulator.md` says where each figure comes from.
 impl Cost {
     /// Coming out of a sleep. A node that is always busy never pays it.
-    pub const WAKE: Self = Self(15_000, 0);
+    pub const WAKE: Self = Self("wake_ups", 15_000, 0);
     /// One round of the loop.
-    pub const ROUND: Self = Self(1_000, 0);
+    pub const ROUND: Self = Self("rounds", 1_000, 0);
     /// A system call that reads a batch of datagrams, and one that sends a batch.
-    pub const READ: Self = Self(1_500, 100);
-    pub const SEND: Self = Self(3_000, 200);
+    pub const READ: Self = Self("reads", 1_500, 100);
+    pub const SEND: Self = Self("sends", 3_000, 200);
     /// Sealing or opening a frame.
-    pub const SEAL: Self = Self(100, 130);
+    pub const SEAL: Self = Self("seals", 100, 130);
     /// Making or taking one of QUIC's datagrams, or a pulse.
-    pub const LINK_DATAGRAM: Self = Self(1_700, 0);
-    /// An input to a lane: hashing, and decoding or mixing, the frames or the message that it brings.
-    pub const INPUT: Self = Self(500, 400);
+    pub const LINK_DATAGRAM: Self = Self("link_datagrams", 1_700, 0);
+    /// An input to a lane: hashing, and decoding or mixing, the frames that it brings. A message costs the same.
+    pub const INPUT: Self = Self("inputs", 500, 400);
+    pub const MESSAGE: Self = Self("messages", Self::INPUT.1, Self::INPUT.2);
     /// Coding and hashing the frames or the message that a lane sends.
-    pub const OUTPUT: Self = Self(200, 280);
+    pub const OUTPUT: Self = Self("outputs", 200, 280);
     /// Checking a signature.
-    pub const VERIFY: Self = Self(27_000, 0);
+    pub const VERIFY: Self = Self("signature_checks", 27_000, 0);
     /// Taking a batch from a client, with its hashing, and handing one to a client.
-    pub const PUBLISH: Self = Self(20_000, 1_000);
-    pub const DELIVER: Self = Self(10_000, 600);
+    pub const PUBLISH: Self = Self("published", 20_000, 1_000);
+    pub const DELIVER: Self = Self("delivered", 10_000, 600);
     /// A disk operation, with what it reads or writes.
-    pub const DISK: Self = Self(10_000, 1_000);
+    pub const DISK: Self = Self("disk_operations", 10_000, 1_000);
 }
 
 /// What a lane's work costs beyond its bytes, by the counter that shows it.
 pub const COUNTED: [(Counter, Cost); 6] = [
     // Signing a flight's header, or a statement with the checks of those that it cites.
-    (Counter::Flights, Cost(18_000, 0)),
-    (Counter::Emissions, Cost(80_000, 0)),
+    (Counter::Flights, Cost("flights", 18_000, 0)),
+    (Counter::Emissions, Cost("emissions", 80_000, 0)),
     // What an error adds to a decode, and a decode that fails.
-    (Counter::Corrected, Cost(22_000, 0)),
-    (Counter::Refused, Cost(22_000, 0)),
-    (Counter::Short, Cost(22_000, 0)),
+    (Counter::Corrected, Cost("corrected", 22_000, 0)),
+    (Counter::Refused, Cost("refused", 22_000, 0)),
+    (Counter::Short, Cost("short", 22_000, 0)),
     // Replaying a trail of a few hops.
-    (Counter::Audits, Cost(200_000, 0)),
+    (Counter::Audits, Cost("audits", 200_000, 0)),
 ];
 
 /// A node that declares no cores and has no stated share has a core for so many declared batches a second, and at least
@@ -64,14 +67,22 @@ pub struct Processor {
     /// Once in each such span, no round begins for a random part of it.
     pub stall: Duration,
     used_ns: u64,
+    pub meter: Option<&'static dyn Meter>,
 }
 
 impl Processor {
     pub fn new(share: Option<f64>, mesh: &Mesh, node: NodeId) -> Self {
         let cores = mesh.resources(node).cores;
         let (free_at_ns, is_declared) = (vec![0; cores.unwrap_or(1) as usize], cores.is_some());
-        let mut processor =
-            Self { speed: 1.0, free_at_ns, core: 0, is_declared, stall: Duration::ZERO, used_ns: 0 };
+        let mut processor = Self {
+            speed: 1.0,
+            free_at_ns,
+            core: 0,
+            is_declared,
+            stall: Duration::ZERO,
+            used_ns: 0,
+            meter: None,
+        };
         processor.set_share(share, mesh);
         processor
     }
@@ -95,7 +106,10 @@ impl Processor {
     }
 
     /// Does `count` things, of so many `bytes` in all.
-    pub fn spend(&mut self, Cost(each, each_kb): Cost, count: usize, bytes: usize) {
+    pub fn spend(&mut self, Cost(name, each, each_kb): Cost, count: usize, bytes: usize) {
+        if let Some(meter) = self.meter.filter(|_| count > 0) {
+            meter.count(name, count, bytes);
+        }
         let work = each * count as u64 + each_kb * bytes as u64 / 1000;
         self.used_ns += work;
         self.free_at_ns[self.core] += (work as f64 / self.speed) as u64;

@@ -17,7 +17,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    Conditions, Placement, Wire,
+    Conditions, Meter, Placement, Wire,
     agenda::{Agenda, Due, Local},
     process::{Mail, Process},
     processor::Processor,
@@ -243,6 +243,11 @@ impl World {
     /// From its next start on, a node waits for a processor once in each such span, for a random part of it.
     pub fn set_stall(&mut self, node: NodeId, span: Duration) {
         self.shards.of_mut(node).host(node).stall = span;
+    }
+
+    /// Has a meter watch a running node until it stops, or takes its meter away.
+    pub fn set_meter(&mut self, node: NodeId, meter: Option<&'static dyn Meter>) {
+        self.shards.of_mut(node).with_process(node, |process, _| process.machine.processor.meter = meter);
     }
 
     /// Hands a client's request to a lane. A stopped node ignores it.

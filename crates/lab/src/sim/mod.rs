@@ -7,6 +7,7 @@ mod standings;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{
         Arc,
         mpsc::{Receiver, channel},
@@ -17,7 +18,7 @@ use std::{
 use anyhow::Result;
 use clients::Clients;
 use rand::RngExt;
-use rankcast_sim::{Factory, Happening, Placement, WALL_START, World};
+use rankcast_sim::{Factory, Happening, Meter, Placement, WALL_START, World};
 use rankcast_topology::NodeId;
 use rankcast_wire::{Lane, Time, disk::MemoryDisk};
 pub use seeds::{Campaign, Failure, campaign};
@@ -29,7 +30,7 @@ use crate::{
     hooks::{Post, PostOrders, Report, wire_conditions},
     progress::Progress,
     records::{Effect, Manifest, Micros, Records, SECOND, Seen, Stamped, Usage},
-    scenario::{Conditions, DiskState, Scenario, Trigger},
+    scenario::{Conditions, DiskState, NodeSpec, Scenario, Trigger},
     seeded,
 };
 
@@ -100,17 +101,28 @@ struct Simulation<'a> {
 /// Runs a scenario to its end.
 pub fn simulate(scenario: &Scenario) -> Result<Records> {
     let mut simulation = Simulation::new(scenario)?;
-    let patience = simulation.stage.now() + WARM_UP;
-    while simulation.stage.progress.unready > 0 && simulation.stage.now() < patience {
-        simulation.advance(None);
-    }
     let mut director = simulation.begin();
-    while director.deadline().is_some() || !simulation.stage.progress.over(simulation.stage.now()) {
-        simulation.advance(director.deadline());
-        let now = simulation.stage.now();
-        simulation.stage.triggers.drain(..).for_each(|trigger| director.trigger(&trigger, now));
-        director.due(now).into_iter().try_for_each(|effect| simulation.apply(effect))?;
+    simulation.run(&mut director, None)?;
+    Ok(simulation.finish())
+}
+
+/// The same, with meters on some nodes between two times, which are in seconds from the start of the load.
+pub fn simulate_metered(
+    scenario: &Scenario,
+    span: Range<f64>,
+    meter: impl Fn(&NodeSpec) -> Option<&'static dyn Meter>,
+) -> Result<Records> {
+    let mut simulation = Simulation::new(scenario)?;
+    let mut director = simulation.begin();
+    let zero = simulation.stage.records.manifest.zero;
+    for (at, is_on) in [(span.start, true), (span.end, false)] {
+        simulation.run(&mut director, Some(zero + (at * SECOND as f64) as Micros))?;
+        for node in &scenario.nodes {
+            let id = simulation.stage.id(&node.name);
+            simulation.stage.world.set_meter(id, meter(node).filter(|_| is_on));
+        }
     }
+    simulation.run(&mut director, None)?;
     Ok(simulation.finish())
 }
 
@@ -168,7 +180,12 @@ impl<'a> Simulation<'a> {
         })
     }
 
+    /// Lets the mesh get ready, and begins the load.
     fn begin(&mut self) -> Director<'a> {
+        let patience = self.stage.now() + WARM_UP;
+        while self.stage.progress.unready > 0 && self.stage.now() < patience {
+            self.advance(None);
+        }
         let zero = self.stage.now() + SECOND / 4;
         let Stage { records, progress, .. } = &mut self.stage;
         records.manifest.zero = zero;
@@ -177,6 +194,20 @@ impl<'a> Simulation<'a> {
         self.posts.values().for_each(|post| post.begin(zero));
         self.idle_cpu = self.posts.keys().map(|&id| (id, self.stage.world.cpu_time(id))).collect();
         Director::new(self.scenario, zero)
+    }
+
+    /// Runs the scenario to a time, or else to its end.
+    fn run(&mut self, director: &mut Director, until: Option<Micros>) -> Result<()> {
+        while match until {
+            Some(until) => self.stage.now() < until,
+            None => director.deadline().is_some() || !self.stage.progress.over(self.stage.now()),
+        } {
+            self.advance(director.deadline().into_iter().chain(until).min());
+            let now = self.stage.now();
+            self.stage.triggers.drain(..).for_each(|trigger| director.trigger(&trigger, now));
+            director.due(now).into_iter().try_for_each(|effect| self.apply(effect))?;
+        }
+        Ok(())
     }
 
     /// Runs the world until something happens, or at the latest until `deadline`.

@@ -31,7 +31,7 @@ fn disk_time(synced: bool, outside: &mut Outside) -> Duration {
 fn weigh(input: &Input) -> (Cost, usize) {
     match input {
         Input::Frames { frames, .. } => (Cost::INPUT, total(frames)),
-        Input::Message { bytes, .. } => (Cost::INPUT, bytes.len()),
+        Input::Message { bytes, .. } => (Cost::MESSAGE, bytes.len()),
         Input::Request(Request::Publish { publish, .. }) => (Cost::PUBLISH, publish.payload.len()),
         Input::Disk(disk::Done { result: Ok(disk::Outcome::Read(bytes)), .. }) => (Cost::DISK, bytes.len()),
         _ => (Cost::INPUT, 0),
