@@ -12,7 +12,7 @@ Several wrong answers and false alarms were called inherent: two pasts look the 
 | Input with no date counts as old | It holds. |
 | A fresh command is stale after a pause, a step or a boot | It holds. |
 | A bare number is taken at its word | It holds, unless bare numbers are refused altogether. |
-| A gap for others' expired batches | **Not inherent.** A rule ends the false alarm. It is not small, and is not built. |
+| A gap for others' expired batches | **Not inherent.** A rule ends the false alarm. [Another](denials.md) was built later. |
 | A wait for an expired batch to a group | **Not inherent for its own publisher.** That is mended. It holds for other programs, and for a receiver that missed a later batch. |
 
 The last two rows err on the safe side. They lose nothing, and give no false yes.
@@ -85,7 +85,7 @@ What matters is then that no repeat goes unmarked. On real processes, 400 comman
 The log could keep that number for each badge, and one for batches to everyone, and sign the two with its notice of expiry. If both are below the subscriber's position, the whole stretch was for others, and is `passed`. Otherwise it has truly missed a batch. A gap would then come exactly when something was missed, though its range would still include others' numbers.
 An [earlier note](bugs/addresses-gap-for-anothers-batches.md) set this aside as it clears no gap that holds a batch for everyone. Such a gap is true.
 
-The state is 16 bytes a receiver, for good. It would have to go into keepers' checkpoints, survive their catching up and a restart of the log, and reach each receiver in a signed message of a new format. That is too much for an alarm that errs on the safe side, so it is left to try.
+The state is 16 bytes a receiver, for good. It would have to go into keepers' checkpoints, survive their catching up and a restart of the log, and reach each receiver in a signed message of a new format. That is too much for an alarm that errs on the safe side, so it was left to try. [What was built](denials.md) differs, as the ledger is summed long before a batch expires.
 
 **A wait for an expired batch.**
 

@@ -6,10 +6,10 @@
 
 **Fix.** It remembers its last 1,024 runs of others' batches, and gives `passed` for those that expire. It forgets them at a revocation, and when a fork puts its id in doubt.
 
-**Still open.** A receiver that was off, or has restarted, gives the gap, which is then the true answer "unknown". The log could keep each receiver's last number for good. That would clear only the end of a gap, and none that holds a batch for everyone.
+**Then still open.** A receiver that was off, or had restarted, gave the gap. I took that for the true answer "unknown", and made it a condition of the promise. Saving the receiver's list would have helped only for batches that it saw before a restart.
 
-**Tests.** `batches_for_others_that_expire_…`, in `crates/sim/tests/mesh/addresses.rs`. The second is an expected failure.
+**Second fix.** From format 7 the keepers remember whom each number was for, and [sign a denial](../denials.md).
+
+**Tests.** `batches_for_others_that_expire_…`, in `crates/sim/tests/mesh/addresses.rs`. `a_receiver_that_was_off_gives_a_gap_just_…` and the three after it are for the second fix.
 
 **Cost.** A receiver reads each bundle's records once more, and looks up addressees even with no subscriber. It takes under 0.1 MB a stream.
-
-**It is now a condition of the promise.** On paper I tried saving the receiver's list of others' batches, which helps only for batches that it saw before a restart, and not while it was off. The second test now checks that a gap covers all that has expired, and that kept batches are told apart.

@@ -4,11 +4,12 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankcast_topology::{Signed, Verified};
+use rankcast_topology::{Signed, Verified, or_default_at_end};
 use rankcast_wire::{Epoch, Flight, FlightHeader, History, Lineage, Seq, charter::Charter, decode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
+    address_index::AddressIndex,
     epoch::Position,
     ledger::{Annex, Ledger, Receipts, Step},
     message::State,
@@ -70,7 +71,7 @@ pub enum Record {
     /// [`Self::State`] in a segment of format 1.
     FirstState(FirstState),
     /// The log starts afresh after a peer's expired entries, under the charter that those left.
-    Reset(Option<Arc<Charter>>, Ledger, Annex),
+    Reset(Option<Arc<Charter>>, Ledger, Annex, #[serde(deserialize_with = "or_default_at_end")] AddressIndex),
     /// Ends a group of records that were synced together. Without it they do not count.
     State(State),
 }

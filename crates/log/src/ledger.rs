@@ -11,7 +11,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::receipts::{Receipt, Receipts};
-use crate::{bloom::Bloom, epoch::Position};
+use crate::{address_index::AddressIndex, bloom::Bloom, epoch::Position};
 
 /// The most temporary ids that it remembers beside the lasting ones, which need outlast only a failover. Every checkpoint holds them all.
 const MAX_TEMPORARY: usize = 1024;
@@ -32,9 +32,14 @@ pub struct Step {
 }
 
 impl Step {
+    /// Its batches' numbers.
+    pub fn seqs(&self) -> Range<Seq> {
+        self.next.saturating_sub(self.receipts.len() as u64)..self.next
+    }
+
     /// Its batches' numbers and receipts.
     pub fn numbered(&self) -> impl DoubleEndedIterator<Item = (Seq, Receipt<&str>)> {
-        let first = self.next.saturating_sub(self.receipts.len() as u64);
+        let first = self.seqs().start;
         self.receipts.iter().enumerate().map(move |(at, receipt)| (first + at as u64, receipt))
     }
 
@@ -78,6 +83,9 @@ pub struct Ledger {
     /// So does this.
     #[serde(skip)]
     pub history: History,
+    /// This follows the annex, where release 0.6.0 neither looks nor writes. A promise leaves it out.
+    #[serde(skip)]
+    pub addresses: AddressIndex,
 }
 
 /// The part of a ledger that comes last in whatever holds one, where releases up to 0.3.0 neither look nor write.
@@ -108,8 +116,8 @@ pub fn is_temporary(publisher: &str) -> bool {
 
 impl Default for Ledger {
     fn default() -> Self {
-        let (at, voids, publishers, displaced) = Default::default();
-        Self { at, next: 1, voids, publishers, displaced, history: 0 }
+        let (at, voids, publishers, displaced, addresses) = Default::default();
+        Self { at, next: 1, voids, publishers, displaced, history: 0, addresses }
     }
 }
 
@@ -132,6 +140,7 @@ impl Ledger {
     pub fn apply(&mut self, step: &Step) {
         step.note_void(self.next, &mut self.voids);
         step.numbered().for_each(|(seq, receipt)| self.record(seq, receipt));
+        self.addresses.add(step.seqs(), &step.receipts.addresses);
         (self.next, self.history) = (step.next, step.history);
         self.at = Position { epoch: step.epoch, index: self.at.index + 1 };
     }

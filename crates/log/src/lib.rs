@@ -4,6 +4,7 @@
 //! which keepers vote, so the topology only states a wish. The numbered rules that keep one number from having two
 //! contents, and an acknowledged batch from being lost, are in `docs/log.md`. The code and the model cite them.
 
+mod address_index;
 mod bloom;
 mod entry;
 mod epoch;

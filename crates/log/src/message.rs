@@ -132,7 +132,8 @@ pub enum Message {
     Fetch { shape: Shape, bytes: u64, label: Option<Epoch> },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },
-    /// Answers a fetch from `asked` when they share nothing that is still held. The ledger's annex follows.
+    /// Answers a fetch from `asked` when they share nothing that is still held. The ledger's annex follows, and from
+    /// topology format 7 its addresses.
     Base {
         asked: Position,
         tip: Position,
@@ -263,6 +264,9 @@ pub struct MoreNews {
     /// must wait for that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub salvageable: Option<Position>,
+    /// From topology format 7: it knows of batches that were not for everyone.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub addressed: bool,
 }
 
 /// Word that an epoch's writer owes its place to failovers alone.

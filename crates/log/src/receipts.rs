@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use rankcast_wire::{
-    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record, RequestTerms, Seq,
+    Addressees, Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record, RequestTerms, Seq,
     api::{Fingerprint, fingerprint},
     batch_hash,
 };
@@ -11,6 +11,8 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
+
+use crate::address_index::FlightAddresses;
 
 /// How many of a stream's latest batches a writer knows one by one, whether or not it wrote them.
 pub const REMEMBERED: usize = 16_384;
@@ -59,6 +61,8 @@ pub struct Receipts {
     batches: Box<[(u16, u16, Fingerprint)]>,
     /// Each batch's terms. The last stands for all the rest.
     pub terms: Box<[RequestTerms]>,
+    /// Whom the batches are for. Only a checkpoint stores this, after all the terms.
+    pub addresses: FlightAddresses,
 }
 
 impl Receipts {
@@ -66,31 +70,40 @@ impl Receipts {
     pub fn of(header: &FlightHeader, mut payloads: &[u8]) -> Option<Self> {
         let count =
             Some((header.seqs().end - header.first) as usize).filter(|&count| count <= MAX_BATCHES)?;
-        let mut receipts = Vec::with_capacity(count);
+        let (mut receipts, mut addressed) = (Vec::with_capacity(count), Vec::new());
+        let mut terms = |place: usize, valid_for_ms, to: &Addressees| {
+            addressed.extend((!to.is_everyone()).then(|| (place as u16, to.clone())));
+            RequestTerms::signed(valid_for_ms, to)
+        };
         for generation in &header.generations {
             let payload = payloads.split_off(..generation.len as usize);
+            let first = receipts.len();
             match &generation.content {
                 Content::Batch(info) => receipts.push(Receipt {
                     publisher: &info.publisher[..],
                     request: info.request,
-                    terms: RequestTerms::signed(info.valid_for_ms, &info.to),
+                    terms: terms(first, info.valid_for_ms, &info.to),
                     fingerprint: info
                         .seal
                         .map_or_else(|| fingerprint(&generation.hash), |seal| seal.fingerprint),
                 }),
-                &Content::Bundle { count, .. } => receipts.extend(Record::all(payload?, count).map(|it| {
-                    Receipt {
-                        publisher: it.publisher,
-                        request: it.request,
-                        terms: it.terms(),
-                        fingerprint: it
-                            .seal
-                            .map_or_else(|| fingerprint(&batch_hash(it.payload)), |seal| seal.fingerprint),
-                    }
-                })),
+                &Content::Bundle { count, .. } => {
+                    receipts.extend(Record::all(payload?, count).zip(first..).map(|(it, place)| {
+                        Receipt {
+                            publisher: it.publisher,
+                            request: it.request,
+                            terms: terms(place, it.valid_for_ms, &it.addressees()),
+                            fingerprint: it.seal.map_or_else(
+                                || fingerprint(&batch_hash(it.payload)),
+                                |seal| seal.fingerprint,
+                            ),
+                        }
+                    }))
+                }
             }
         }
-        (receipts.len() == count).then(|| Self::new(&receipts))
+        (receipts.len() == count)
+            .then(|| Self { addresses: FlightAddresses::new(addressed), ..Self::new(&receipts) })
     }
 
     /// Takes at most a flight's.
@@ -109,7 +122,7 @@ impl Receipts {
         let last_run =
             receipts.chunk_by(|a, b| a.terms == b.terms).next_back().map_or(0, |run| run.len() - 1);
         let terms = receipts[..receipts.len() - last_run].iter().map(|receipt| receipt.terms).collect();
-        Self { batches: batches.collect(), publishers: publishers.into(), terms }
+        Self { batches: batches.collect(), publishers: publishers.into(), terms, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -193,7 +206,7 @@ impl<'de> Visitor<'de> for Stored {
             return (list.len() <= MAX_BATCHES).then(|| Receipts::new(&list)).ok_or_else(malformed);
         }
         let (publishers, batches) = parts.next_element()?.ok_or_else(malformed)?;
-        let receipts = Receipts { publishers, batches, terms: Box::default() };
+        let receipts = Receipts { publishers, batches, ..Receipts::default() };
         let is_sound = receipts.batches.iter().all(|&(at, ..)| usize::from(at) < receipts.publishers.len());
         is_sound.then_some(receipts).ok_or_else(malformed)
     }

@@ -26,7 +26,7 @@ mod source;
 mod store;
 
 pub use earlier::Reached;
-pub use heads::{Bounds, Head, HeadTail, Nonce, Reading};
+pub use heads::{Bounds, Denial, Head, HeadTail, Nonce, Question, Reading};
 pub use keeper::{Keeper, Read};
 pub use receiver::{Receiver, Status};
 pub use relay::Relay;

@@ -175,7 +175,9 @@ impl Replica {
                 self.fetched(from, tip, fruitful, out.now);
             }
             Message::Base { asked, tip, fence, oldest, charter, mut base } => {
-                base.attach(decode(&rest));
+                let (annex, rest) = rankcast_topology::take_decoded(&rest).unzip();
+                base.attach(annex);
+                base.addresses = rest.and_then(decode).unwrap_or_default();
                 self.oldest = self.oldest.max(oldest);
                 let fruitful = self.take_base(asked, tip, fence, base, charter, out);
                 self.fetched(from, tip, fruitful, out.now);
@@ -431,7 +433,7 @@ impl Replica {
                           expires, and the logs grow. Check its disk";
             group.alarm("disk_failed", detail, out);
         }
-        self.store.sum_towards(self.commit);
+        self.store.sum_towards(self.commit, self.oldest);
         self.expire(group, out);
         self.reads.endorsing.beat(group, out);
         self.give_up_damage(group, out);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rankcast_topology::{NodeId, Tail};
+use rankcast_topology::{Format, NodeId, Tail};
 use rankcast_wire::{Outbox, Seq, Time, some_runs};
 
 use super::replica::Replica;
@@ -43,6 +43,11 @@ impl Replica {
     /// A spare in reserve holds nothing, so expiry neither counts it nor waits for it.
     fn serves(&self, group: &Group, now: Time) -> bool {
         !self.cannot_serve() && self.is_wanted(group, now)
+    }
+
+    /// See [`MoreNews::addressed`].
+    pub fn has_addressed(&self, group: &Group) -> bool {
+        group.mesh.format >= Format::Seven && self.store.index().addresses(self.commit).has_addressed()
     }
 
     fn news(&self, of: &[NodeId], group: &Group, now: Time) -> News {
@@ -109,6 +114,7 @@ impl Replica {
                     witnessed: witnessed.filter(|&(_, next)| next > self.store.index().at(self.commit).1),
                     slow_sync,
                     copying,
+                    addressed: self.has_addressed(group),
                     salvageable: self.salvageable(),
                 }),
             ),

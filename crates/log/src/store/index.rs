@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::charters::Charters;
 use crate::{
+    address_index::AddressIndex,
     entry::salt,
     epoch::Position,
     ledger::{Ledger, Receipt, Step},
@@ -128,9 +129,13 @@ impl Index {
 
     /// The sum of the entries up to `index`.
     pub fn ledger(&self, index: u64) -> Ledger {
-        let mut ledger = self.sum.as_ref().filter(|sum| sum.at.index <= index).unwrap_or(&self.base).clone();
+        let mut ledger = self.sum_before(index).clone();
         self.add_up(&mut ledger, index);
         ledger
+    }
+
+    fn sum_before(&self, index: u64) -> &Ledger {
+        self.sum.as_ref().filter(|sum| sum.at.index <= index).unwrap_or(&self.base)
     }
 
     fn add_up(&self, ledger: &mut Ledger, index: u64) {
@@ -138,9 +143,16 @@ impl Index {
         rest.for_each(|(_, slot)| ledger.apply(&slot.step));
     }
 
-    /// Moves the running sum some way towards `index`.
-    pub fn sum_towards(&mut self, index: u64) {
+    /// Whom the batches were for, up to some entry at or before `index`, or else up to the base.
+    pub fn addresses(&self, index: u64) -> &AddressIndex {
+        &self.sum_before(index).addresses
+    }
+
+    /// Moves the running sum some way towards `index`. All below `oldest` has expired.
+    pub fn sum_towards(&mut self, index: u64, oldest: Seq) {
+        self.base.addresses.note_expiry(oldest);
         let mut sum = self.sum.take().unwrap_or_else(|| self.base.clone());
+        sum.addresses.note_expiry(oldest);
         let index = index.min(sum.at.index + SUMMED_AT_ONCE);
         self.add_up(&mut sum, index);
         self.sum = Some(sum);

@@ -407,7 +407,7 @@ impl Store {
         commit: u64,
         out: &mut Outbox,
     ) {
-        self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex())));
+        self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex(), base.addresses.clone())));
         self.strand(commit);
         self.cut(0);
         self.index = Index::new(base);
@@ -418,8 +418,8 @@ impl Store {
     }
 
     /// See [`Index::sum_towards`].
-    pub fn sum_towards(&mut self, index: u64) {
-        self.index.sum_towards(index);
+    pub fn sum_towards(&mut self, index: u64, oldest: Seq) {
+        self.index.sum_towards(index, oldest);
     }
 
     /// One read that covers entries from after `index` up to `last`: as many as lie in order in one
@@ -502,7 +502,8 @@ impl Store {
         // segment had, and allowing for them could make each segment longer than that.
         let limit = bytes
             + frame.len() as u64
-            + 3 * encode(&(self.index.base(), self.index.base().annex())).len() as u64;
+            + 3 * encode(&(self.index.base(), self.index.base().annex(), &self.index.base().addresses)).len()
+                as u64;
         self.active = Some(Active {
             number,
             len: 0,

@@ -25,7 +25,7 @@ pub fn checkpoint_after(label: Label, segment: u64, bytes: Bytes) -> Option<Chec
     for (record, place) in records {
         match record {
             Record::Entry(entry) => _ = entries.insert(entry.at, (entry, place)),
-            Record::Reset(_, base, _) | Record::FirstReset(base) => {
+            Record::Reset(_, base, ..) | Record::FirstReset(base) => {
                 (checkpoint.base, entries) = (base, BTreeMap::new())
             }
             Record::State(state) => tip = Some(state.tip),

@@ -107,8 +107,9 @@ impl Scan {
         let mut found = Vec::new();
         for (record, place) in sound_records(segment, bytes).into_iter().rev() {
             match record {
-                Record::Reset(charter, mut base, annex) => {
+                Record::Reset(charter, mut base, annex, addresses) => {
                     base.attach(Some(annex));
+                    base.addresses = addresses;
                     self.note_base(base, charter);
                 }
                 Record::Entry(entry) if self.accepts(entry.at, Some(entry.previous())) => {

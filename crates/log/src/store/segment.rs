@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{charters::Charters, index::Slot};
 use crate::{
+    address_index::{AddressIndex, FlightAddresses},
     entry::{FRAME_HEAD, Record, frame, open_frame},
     ledger::{Annex, Ledger},
 };
@@ -94,7 +95,17 @@ impl Label {
         let histories: Vec<_> = slots.iter().map(|slot| slot.step.history).collect();
         let (annex, last_terms) = base.annex().with_terms(());
         let terms: Vec<_> = slots.iter().map(|slot| &slot.step.receipts.terms).collect();
-        frame(&(self, charters, (base, previous, listed, slots), annex, histories, (last_terms, terms)))
+        let addresses =
+            (&base.addresses, Vec::from_iter(slots.iter().map(|slot| &slot.step.receipts.addresses)));
+        frame(&(
+            self,
+            charters,
+            (base, previous, listed, slots),
+            annex,
+            histories,
+            (last_terms, terms),
+            addresses,
+        ))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper
@@ -126,6 +137,9 @@ struct Ending {
     /// The annex's terms, and each slot's. Releases before 0.6.0 stored none.
     #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     terms: (Vec<RequestTerms>, Vec<Box<[RequestTerms]>>),
+    /// The base's addresses, and each slot's. Releases up to 0.6.0 stored none.
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    addresses: (AddressIndex, Vec<FlightAddresses>),
 }
 
 impl Checkpoint {
@@ -136,7 +150,9 @@ impl Checkpoint {
         };
         let ((base, previous, listed, slots), rest) = postcard::take_from_bytes(rest).ok()?;
         let mut checkpoint = Self { base, previous, listed, slots, charters };
-        let Ending { annex, histories, terms: (last_terms, terms) } = decode(rest)?;
+        let Ending { annex, histories, terms: (last_terms, terms), addresses } = decode(rest)?;
+        checkpoint.base.addresses = addresses.0;
+        checkpoint.slots.iter_mut().zip(addresses.1).for_each(|(slot, to)| slot.step.receipts.addresses = to);
         checkpoint.base.attach(Some(annex.with_terms(last_terms).0));
         checkpoint.slots.iter_mut().zip(terms).for_each(|(slot, terms)| slot.step.receipts.terms = terms);
         checkpoint.slots.iter_mut().zip(histories).for_each(|(slot, history)| slot.step.history = history);

@@ -149,6 +149,11 @@ impl Reports {
         RangeSet::from_iter(runs.filter(|run| !run.is_empty())).into_iter().take(MAX_RUNS).collect()
     }
 
+    /// See [`MoreNews::addressed`].
+    pub fn have_addressed(&self) -> bool {
+        self.more.values().any(|more| more.addressed)
+    }
+
     pub fn stand_in(&self, keeper: NodeId) -> Option<StandIn> {
         self.more.get(&keeper)?.stand_in
     }

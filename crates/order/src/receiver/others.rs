@@ -1,4 +1,4 @@
-//! The batches that a receiver has seen to be for others. A subscription loses nothing when those expire.
+//! The batches that a receiver has seen, or been shown, to be for others. A subscription loses nothing when those expire.
 
 use std::collections::BTreeMap;
 
@@ -6,14 +6,15 @@ use rangemap::RangeSet;
 use rankcast_topology::{NodeId, Topology};
 use rankcast_wire::{Generation, History, Seq};
 
-use super::membership::Membership;
+use super::{denials::Denials, membership::Membership};
 
-/// Past this the lowest runs are forgotten, and give a gap as if the receiver had never seen them.
+/// Past this the lowest runs are forgotten, as if the receiver had never seen them.
 const MAX_RUNS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Others {
     pub membership: Membership,
+    pub denials: Denials,
     seqs: RangeSet<Seq>,
     /// The log's history at the end of each run.
     histories: BTreeMap<Seq, History>,
@@ -45,22 +46,29 @@ impl Others {
     /// Forgets all if a thief may have signed some, or if ids may have meant this receiver after all.
     pub fn set_mesh(&mut self, me: NodeId, before: &Topology, topology: &Topology) {
         let doubts = |it: &Topology| {
-            (it.additions.past.revoked.len(), it.doubtful_ids().filter(|it| it.0 == me).count())
+            (it.additions.past.revoked.len(), it.doubtful_ids().filter(|it| it.0 == me).count(), it.badge(me))
         };
         if doubts(before) != doubts(topology) {
             (self.seqs, self.histories) = Default::default();
+            self.denials.forget();
         }
         self.membership.set_mesh(me, before, topology);
     }
 
     /// The end of the run that holds `seq`.
     pub fn end_of_run(&self, seq: Seq) -> Option<Seq> {
-        Some(self.seqs.get(&seq)?.end)
+        self.denials
+            .runs()
+            .filter(|run| run.contains(&seq))
+            .chain(self.seqs.get(&seq))
+            .map(|run| run.end)
+            .max()
     }
 
     /// The start of the first run after `seq`.
     pub fn next_run(&self, seq: Seq) -> Option<Seq> {
-        Some(self.seqs.overlapping(seq..Seq::MAX).next()?.start)
+        let denied = self.denials.runs().filter(|run| run.start > seq);
+        denied.chain(self.seqs.overlapping(seq..Seq::MAX).next()).map(|run| run.start).min()
     }
 
     /// The log's history up to `seq` if a run ends there, or else 0.

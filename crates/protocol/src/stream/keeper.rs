@@ -79,11 +79,13 @@ impl Machine for Keeper {
             }
             _ => {}
         }
+        self.order.deny(|badge, first| self.log.not_for(badge, first), io);
         self.order.set_stamp(self.log.stamp(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
         let extent = self.log.extent();
         if let Some((extent, (vote, roll))) = extent.as_ref().zip(self.log.ballot()) {
             self.order.set_lost(self.log.lost(), self.log.away());
+            self.order.set_addressed(self.log.has_addressed());
             self.order.set_roll(roll);
             self.order.set_due(self.log.due().unwrap_or(extent.oldest));
             self.order.set_extent(extent, self.log.history(), vote, io);

@@ -2,14 +2,17 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use rankcast_protocol::{machine, status::Status};
+use rankcast_order::message::HeadMessage;
+use rankcast_protocol::{Input, Machine, Output, machine, status::Status};
 use rankcast_sim::{Happening, World};
-use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_topology::{Badge, Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
-    Lane,
+    Action, Lane, Topic,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
-    encode,
+    decode, encode,
 };
+
+use crate::tamper::{rig_with, tampered};
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
 
@@ -211,13 +214,13 @@ fn a_merge_from_either_side_keeps_the_ids_by_which_a_log_knows_its_members() {
 
 #[test]
 fn batches_for_others_that_expire_unread_are_no_gap() {
-    let mut grid = with_expired_batches(|_| {});
+    let mut grid = with_expired_batches(Format::Six, |_| {});
     assert_eq!(grid.read(grid.id("x")), ["Passed", "Passed", "Expired", "Passed", "Expired"]);
 }
 
 #[test]
 fn what_a_revoked_key_said_of_expired_batches_addressees_is_forgotten() {
-    let (mut grid, mut next) = (with_expired_batches(|_| {}), sample(Format::Six));
+    let (mut grid, mut next) = (with_expired_batches(Format::Six, |_| {}), sample(Format::Six));
     let source = next.draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
     next.draft.revoked.push(std::mem::replace(&mut source.key, Sample::key("new").public().to_string()));
     grid.world.prepare_key(grid.id("s"), Sample::key("new"));
@@ -227,9 +230,8 @@ fn what_a_revoked_key_said_of_expired_batches_addressees_is_forgotten() {
 }
 
 #[test]
-fn a_receiver_that_was_off_passes_over_what_the_log_keeps_for_others_and_gives_a_gap_for_all_that_has_expired()
- {
-    let mut grid = with_expired_batches(|grid| grid.world.kill(grid.id("x")));
+fn at_format_6_a_receiver_that_was_off_gives_a_gap_for_all_that_has_expired() {
+    let mut grid = with_expired_batches(Format::Six, |grid| grid.world.kill(grid.id("x")));
     for (request, to) in (6..).zip(["y", "x"]) {
         assert!(grid.is_committed("s", request, &[to], None));
     }
@@ -237,10 +239,117 @@ fn a_receiver_that_was_off_passes_over_what_the_log_keeps_for_others_and_gives_a
     assert_eq!(grid.read(grid.id("x")), [&["Expired"; 5][..], &["Passed", "Batch"]].concat());
 }
 
-fn with_expired_batches(prepare: fn(&mut Grid)) -> Grid {
-    let mut sample = sample(Format::Six);
+const TOLD_APART: [&str; 5] = ["Passed", "Passed", "Expired", "Passed", "Expired"];
+
+#[test]
+fn a_receiver_that_was_off_gives_a_gap_just_for_its_own_expired_batches() {
+    let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
+    for (request, to) in (6..).zip(["y", "x"]) {
+        assert!(grid.is_committed("s", request, &[to], None));
+    }
+    grid.world.start(grid.id("x"));
+    assert_eq!(grid.read(grid.id("x")), [&TOLD_APART[..], &["Passed", "Batch"]].concat());
+}
+
+#[test]
+fn whom_expired_batches_were_for_outlasts_every_writer_and_every_keepers_disk() {
+    let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
+    grid.world.kill(grid.id("s"));
+    for is_emptied in [false, true] {
+        for keeper in ["s-k1", "s-k2", "s-k3"].map(|name| grid.id(name)) {
+            grid.world.kill(keeper);
+            if is_emptied {
+                *grid.world.disk(keeper) = Default::default();
+            }
+            grid.world.start(keeper);
+            grid.wait(8);
+        }
+    }
+    grid.world.kill(grid.id("t"));
+    grid.wait(3);
+    grid.world.start(grid.id("x"));
+    grid.wait(2);
+    assert_eq!(grid.read(grid.id("x")), TOLD_APART);
+}
+
+#[test]
+fn expired_batches_for_a_large_group_are_judged_by_its_members_of_that_time() {
+    let group = |member| {
+        let add = |it: Sample, nth| with_east(it.receiver(&format!("w{nth}"), &["r"]), &format!("w{nth}"));
+        with_east((0..40).fold(keeping_little(Format::Seven), add), member)
+    };
+    let mut grid = Grid::new(group("x").mesh());
+    let receivers = Vec::from_iter(grid.mesh.bearers().into_values());
+    receivers.into_iter().for_each(|id| grid.world.kill(id));
+    // These share a generation.
+    (1..)
+        .zip(["east", "w7", "east"])
+        .for_each(|(request, to)| grid.offer_bytes("s", request, &[to], None, 20));
+    grid.wait(1);
+    grid.apply(group("y").after(&grid.mesh));
+    grid.wait(2);
+    assert!(grid.is_committed("s", 4, &["east"], None));
+    grid.wait(60);
+    ["x", "y"].into_iter().for_each(|name| grid.world.start(grid.id(name)));
+    assert_eq!(grid.read(grid.id("x")), ["Expired", "Passed", "Expired", "Passed"]);
+    assert_eq!(grid.read(grid.id("y")), ["Passed", "Passed", "Passed", "Expired"]);
+}
+
+/// What `x` reads if its uplink `r` puts another badge into its questions, and maybe its own back into the answers.
+fn read_through_a_liar(forges: bool, uplinks: &[&str]) -> Vec<String> {
+    let sample = Sample::new().stream("s", &["r", "honest"]).receiver("x", uplinks).receiver("y", &["r"]);
+    let mut sample = sample.receiver("idle", &["r"]);
+    (sample.draft.format, sample.draft.streams[0].keep_s) = (Some(Format::Seven), Some(0));
+    let mesh = sample.mesh();
+    let [own, idle] = ["x", "idle"].map(|name| mesh.badge(mesh.node_named(name).unwrap()).unwrap());
+    let swap = move |bytes: &mut bytes::Bytes, from: Badge, to: Badge| {
+        let mut changed = bytes.to_vec();
+        let at = changed.windows(8).position(|it| it == from.0);
+        at.into_iter().for_each(|at| changed[at..at + 8].copy_from_slice(&to.0));
+        *bytes = changed.into();
+    };
+    let rig = rig_with(&sample, &["r"], move |honest, _, _| {
+        tampered(honest, move |lane: &mut dyn Machine, mut input: Input, out: &mut Output| {
+            if let Input::Message { topic: Topic::Head, bytes, .. } = &mut input {
+                swap(bytes, own, idle);
+            }
+            lane.handle(input, out);
+            for action in out.io.actions.iter_mut().filter(|_| forges) {
+                if let Action::Message { topic: Topic::Head, bytes, .. } = action
+                    && let Some(HeadMessage::Denial(_)) = decode(bytes)
+                {
+                    swap(bytes, idle, own);
+                }
+            }
+        })
+    });
+    let mut grid = Grid { world: rig.world, mesh: rig.mesh };
+    ["x", "y", "idle"].into_iter().for_each(|name| grid.world.kill(grid.id(name)));
+    grid.wait(1);
+    for (request, to) in (1..).zip(["y", "x", "y"]) {
+        assert!(grid.is_committed("s", request, &[to], None));
+    }
+    grid.wait(60);
+    grid.world.start(grid.id("x"));
+    grid.read(grid.id("x"))
+}
+
+#[test]
+fn a_liar_cannot_have_an_expired_command_passed_over_and_widens_the_gap_only_as_the_sole_uplink() {
+    for forges in [false, true] {
+        assert_eq!(read_through_a_liar(forges, &["r"]), ["Expired"; 3]);
+        assert_eq!(read_through_a_liar(forges, &["r", "honest"]), ["Passed", "Expired", "Passed"]);
+    }
+}
+
+fn keeping_little(format: Format) -> Sample {
+    let mut sample = sample(format);
     sample.draft.streams[0].keep_s = Some(0);
-    let mut grid = Grid::new(sample.mesh());
+    sample
+}
+
+fn with_expired_batches(format: Format, prepare: fn(&mut Grid)) -> Grid {
+    let mut grid = Grid::new(keeping_little(format).mesh());
     prepare(&mut grid);
     for (request, to) in (1..).zip(["y", "y", "x", "y", "all"]) {
         assert!(grid.is_committed("s", request, &[to], None));

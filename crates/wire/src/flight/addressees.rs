@@ -24,7 +24,7 @@ const TAG_BYTES: usize = 4;
 pub const MAX_ADDRESS_BYTES: usize = MAX_ID_BYTES + (MAX_BADGES + 3) * size_of::<Badge>();
 
 /// A set of receivers, or by default everyone. Equal sets have equal bytes, and clones are cheap.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Addressees(Option<Arc<[u8]>>);
 
 /// A set takes whichever form is shorter.
@@ -83,6 +83,22 @@ impl Addressees {
     pub fn badges(&self, topology: &Topology) -> Option<Vec<Badge>> {
         let (hash, ids) = (self.set_hash()?, self.ids());
         topology.readings_of(&ids).find(|badges| SetHash::of(badges) == hash)
+    }
+
+    /// All their badges, if they are few and it lists them.
+    pub fn listed_badges(&self) -> Option<Vec<Badge>> {
+        self.complete_list(MAX_BADGES)
+    }
+
+    /// All their badges, if it lists them or a topology can work them out.
+    pub fn all_badges(&self, topology: &Topology) -> Option<Vec<Badge>> {
+        self.complete_list(usize::MAX).or_else(|| self.badges(topology))
+    }
+
+    fn complete_list(&self, most: usize) -> Option<Vec<Badge>> {
+        let badges = self.parts()?.1.badges.as_chunks().0;
+        let is_complete = (1..=most).contains(&badges.len()) && self.ids().len() == badges.len();
+        is_complete.then(|| badges.iter().copied().map(Badge).collect())
     }
 
     /// Just these ids, as release 0.5.0 wrote them, unless they are too many.

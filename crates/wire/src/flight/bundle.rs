@@ -14,8 +14,7 @@ use rankcast_topology::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES,
-    RequestTerms, Seal,
+    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES, Seal,
     attestation::{Tree, leaf},
     batch_hash,
 };
@@ -57,7 +56,8 @@ pub struct Record<'a> {
     pub payload: &'a [u8],
     /// If they are encrypted.
     pub seal: Option<Seal>,
-    pub(super) valid_for_ms: Option<u32>,
+    /// The age in milliseconds past which it is stale.
+    pub valid_for_ms: Option<u32>,
     to: &'a [u8],
 }
 
@@ -94,12 +94,8 @@ impl<'a> Record<'a> {
         })
     }
 
-    /// What its request said beyond its bytes.
-    pub fn terms(&self) -> RequestTerms {
-        RequestTerms::signed(self.valid_for_ms, &self.addressees())
-    }
-
-    pub(super) fn addressees(&self) -> Addressees {
+    /// Whom it is for.
+    pub fn addressees(&self) -> Addressees {
         Addressees::from_bytes(self.to).unwrap_or_default()
     }
 

@@ -143,8 +143,11 @@ impl Subscription {
                 } else if cause == GapCause::Expired {
                     if let Some(next) = others.end_of_run(seqs.start).map(|next| next.min(seqs.end)) {
                         self.position.passed = Some(seqs.start);
-                        self.move_to(next, others.history_at(next), out.now);
+                        let at_end = head.history.filter(|_| next == head.extent.next);
+                        self.move_to(next, at_end.unwrap_or_else(|| others.history_at(next)), out.now);
                         continue;
+                    } else if others.denials.awaits(&seqs, out.now) {
+                        break;
                     }
                     seqs.end = others.next_run(seqs.start).unwrap_or(end).min(seqs.end);
                 }

@@ -1,0 +1,99 @@
+//! Asks the keepers which expired batches were for others, before a subscription gets a gap for them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use rankcast_wire::{Outbox, Seq, Time, Topic};
+
+use crate::{
+    heads::{Denial, HEARTBEAT, Question},
+    message::HeadMessage,
+    routes::Routes,
+};
+
+/// Together they take less than the time for which keepers go on serving what has expired, so the wait loses no later batch.
+const ATTEMPTS: u8 = 4;
+/// One for each subscription.
+const MOST_HELD: usize = 256;
+
+/// A question that has not been answered.
+struct Asking {
+    end: Seq,
+    attempts: u8,
+    next_attempt: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Denials {
+    /// Whether a head has said that the keepers know of batches which were not for everyone.
+    pub are_offered: bool,
+    /// The latest first.
+    held: VecDeque<Denial>,
+    /// By their first numbers.
+    asking: BTreeMap<Seq, Asking>,
+    /// A question has gone unanswered, so gaps wait for none until then. Expiry would overtake a reader that always waited.
+    unanswered_until: Time,
+}
+
+impl Denials {
+    /// Whether a gap for these expired batches must wait for a denial, which [`Self::ask`] then asks for.
+    pub fn awaits(&mut self, seqs: &Range<Seq>, now: Time) -> bool {
+        let is_answered = self.held.iter().any(|it| (it.question.first..it.end).contains(&seqs.start));
+        let awaits = self.are_offered && !is_answered && now >= self.unanswered_until;
+        if awaits {
+            self.asking.entry(seqs.start).or_insert(Asking { end: seqs.end, attempts: 0, next_attempt: now });
+        }
+        awaits
+    }
+
+    /// Sends the questions that are due on every uplink. Returns whether it has given them up instead.
+    pub fn ask(&mut self, routes: &Routes, out: &mut Outbox) -> bool {
+        let now = out.now;
+        for (&first, asking) in self.asking.iter_mut().filter(|(_, asking)| asking.next_attempt <= now) {
+            let Some(badge) = routes.mesh.badge(routes.node).filter(|_| asking.attempts < ATTEMPTS) else {
+                self.unanswered_until = now + routes.mesh.retention / 2;
+                self.asking.clear();
+                return true;
+            };
+            let question = Question { badge, first, end: asking.end };
+            for way in routes.routes() {
+                out.send(
+                    way.link,
+                    Topic::Head,
+                    &HeadMessage::Question { question, attempt: asking.attempts },
+                );
+            }
+            asking.attempts += 1;
+            asking.next_attempt = now + routes.two_round_trips().max(HEARTBEAT / 2);
+        }
+        false
+    }
+
+    /// Takes a denial that has been verified, if it was asked for.
+    pub fn take(&mut self, denial: &Denial, routes: &Routes) {
+        let Question { badge, first, end } = denial.question;
+        if Some(badge) == routes.mesh.badge(routes.node)
+            && self.asking.get(&first).is_some_and(|it| it.end == end)
+        {
+            self.asking.remove(&first);
+            self.held.truncate(MOST_HELD - 1);
+            self.held.push_front(denial.clone());
+        }
+    }
+
+    /// The runs that were for others.
+    pub fn runs(&self) -> impl Iterator<Item = &Range<Seq>> {
+        self.held.iter().flat_map(|denial| &denial.runs)
+    }
+
+    /// Forgets what it has been told.
+    pub fn forget(&mut self) {
+        self.held.clear();
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.asking.values().map(|asking| asking.next_attempt).min()
+    }
+}
