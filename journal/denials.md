@@ -46,3 +46,6 @@ A denial first ended where the question did. At the edge of a busy log more has 
 ## Tests
 
 `sim/tests/mesh/addresses.rs` has a receiver that was off, the loss of both sources and of every keeper's disk in turn, a large group that changes, and an uplink that swaps badges. `log/src/address_index.rs` checks the index against the truth for random logs with skipped flights, within its room and beyond.
+
+Longer checkpoints moved the log's random faults, and seed 232 of `no_promise_breaks_with_failover_0` then failed, by a fault of its judge. A standby had won promises on a log that ended within a change of seats, and was cut off before it could send its opening.
+The keepers copied the end of that change from each other, and the judge left the sources with a bare quorum of the new seats. The opening then arrived, and rightly needed both lists. In just that case the judge now picks a bare quorum again, and demands a commit from that.

@@ -40,6 +40,23 @@ fn charter_in_force(world: &World) -> Option<Charter> {
         .map(|it| (*it).clone())
 }
 
+/// The last entry of the best log.
+pub fn best_tip(world: &World) -> (u64, u64) {
+    votes(world).into_values().map(|vote| vote.tip).max().unwrap_or_default()
+}
+
+/// Whether a later epoch has cut the log back from `tip`, to a change of seats that needs more than these hosts (rule 7).
+/// It can, on promises that it had before its keepers copied that far.
+pub fn is_cut_back_to_a_change(world: &World, tip: (u64, u64), hosts: &[usize]) -> bool {
+    let (epoch, index) = best_tip(world);
+    let is_short = |seats: &Seats| {
+        hosts.iter().filter(|&&host| seats.runs.contains_key(&world.hosts[host].node)).count() < seats.need
+    };
+    epoch > tip.0
+        && index <= tip.1
+        && charter_in_force(world).is_some_and(|it| it.leaving.as_ref().is_some_and(is_short))
+}
+
 /// Whether the keepers that run are a quorum, or may begin the era.
 pub fn can_go_on(world: &World) -> bool {
     let votes = votes(world);

@@ -242,16 +242,22 @@ impl Nemesis {
     }
 
     fn expect_a_writer(&mut self, whom: &str) {
+        self.expect_a_writer_unless(whom, |_| false);
+    }
+
+    /// Returns whether there was one, as there must be unless the expectation `is_moot` first.
+    fn expect_a_writer_unless(&mut self, whom: &str, is_moot: impl Fn(&World) -> bool) -> bool {
         self.trace(format_args!("expects a writer with {whom}"));
         let since = self.world.now;
         let commits =
             |this: &Self| this.world.checker.released.last_key_value().is_some_and(|(_, &at)| at > since);
-        let recovers = self.run_until(6 * RECOVERY, commits);
+        let recovers = self.run_until(6 * RECOVERY, |this| commits(this) || is_moot(&this.world));
         let (took, alarms) =
             (self.world.now.since(since), Vec::from_iter(self.world.alarms.iter().rev().take(5)));
         self.trace(format_args!("recovery takes {took:?}"));
         assert!(recovers, "nothing is committed with {whom}: {alarms:#?}");
         assert!(took < RECOVERY, "recovery takes {took:?} with {whom}");
+        commits(self)
     }
 
     /// Mends everything. Where the rules say that the log cannot go on, and only there, it gives an order.
@@ -284,7 +290,11 @@ impl Nemesis {
         self.wait(1000);
         if let Some(quorum) = judge::bare_quorum(&mut self.world) {
             split(&mut self.world, &[&quorum[..], &[SOURCE, STANDBY]].concat());
-            self.expect_a_writer(&format!("keepers {quorum:?}"));
+            let tip = judge::best_tip(&self.world);
+            let is_moot = |world: &World| judge::is_cut_back_to_a_change(world, tip, &quorum);
+            if !self.expect_a_writer_unless(&format!("keepers {quorum:?}"), is_moot) {
+                self.recover_with_a_bare_quorum();
+            }
         }
     }
 
