@@ -15,6 +15,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -93,6 +94,10 @@ class Run:
         self.sent: dict[tuple[str, int, str], list[Step]] = defaultdict(list)
         # By stream: each flight's first number, when it was closed, and when it was committed.
         self.flights: dict[str, list[tuple[int, float, float]]] = defaultdict(list)
+        # By those, the sender and its input's time: when the first and last frames were sealed, and had left.
+        self.left: dict[tuple[str, int, str, str, float], tuple[float, float, float]] = {}
+        # By the roles of a hop's ends: the parts of each hop that a feed has completed.
+        self.hops: dict[tuple[str, str], list[tuple[float, ...]]] = defaultdict(list)
         self.way = cache(self.find_way)
         for name, node in self.nodes.items():
             if node["role"] in ("source", "relay"):
@@ -117,6 +122,10 @@ class Run:
             if mark["step"] == "closed":
                 closed.append(step.done)
                 continue
+            if mark["step"] == "left":
+                times = self.ms(mark["first_us"]), self.ms(mark["last_us"]), step.done
+                self.left[mark["stream"], mark["first"], mark["to"], node, step.began] = times
+                continue
             for child in mark["to"]:
                 self.sent[mark["stream"], mark["first"], child].append(step)
             if len(flights) < len(closed) and (not flights or mark["first"] > flights[-1][0]):
@@ -134,6 +143,11 @@ class Run:
         others = "a child's call" if self.nodes[step.node]["role"] == "relay" else "another link's frames"
         ended = others if step.cause == "frames" else f"a {step.cause}"
         hop = (step.began - before.began, before.node, step.node, "the feed" if fed else ended)
+        left = self.left.get((stream, first, step.node, before.node, before.began))
+        if fed and left and left[0] <= step.began:
+            times = before.done, *left, step.began, step.done
+            roles = self.nodes[before.node]["role"], self.nodes[step.node]["role"]
+            self.hops[roles].append(tuple(later - earlier for earlier, later in pairwise(times)))
         if self.nodes[before.node]["role"] == "source":
             return Way(1, 0.0, hop)
         way = self.way(stream, first, before)
@@ -287,6 +301,33 @@ def print_phases(batches: Sequence[Batch], least: Sequence[float]) -> None:
     )
 
 
+def print_hops(run: Run) -> None:
+    """The shaper has frames wait out a short link's delay before they are sealed, so that comes first."""
+
+    def waits(role: str, key: str) -> str:
+        spent = (it.get("spent") for name, runs in run.usage.items() if role_of[name] == role for it in runs)
+        return f"{statistics.median([it[key] for it in spent if it] or [0]) / 1000:.2f}"
+
+    role_of = {name: node["role"] for name, node in run.nodes.items()}
+    rows = []
+    for (parent, child), hops in sorted(
+        run.hops.items(), key=lambda it: (it[0][0] != "source", it[0][1] != "relay")
+    ):
+        parts = (sorted(part) for part in zip(*hops, strict=True))
+        cells = (f"{statistics.fmean(part):.2f} / {rank(part, 0.99):.1f}" for part in parts)
+        rows.append(
+            [f"{parent} to {child}", *cells, waits(child, "card_wait_us"), waits(child, "socket_wait_us")]
+        )
+    head = ["the link, and the wait to be sealed", "sealing and sending", "the parent's card"]
+    head += [
+        "until the child's last input",
+        "that input",
+        "a byte's wait for the child's card",
+        "and in its socket",
+    ]
+    table(["ms of a hop (mean / slowest 1%)", *head], rows)
+
+
 def print_machines(run: Run) -> None:
     rows = []
     for role in ("source", "keeper", "relay", "receiver", "monitor"):
@@ -418,6 +459,7 @@ def main() -> None:
     count = sum(len(batch.deliveries) for batch in batches)
     print(f"Time is {time[0]}. The sample is {count:,} deliveries of {len(batches):,} batches.")
     print_phases(batches, limit(run, args))
+    print_hops(run)
     if dilated:
         print_machines(run)
     print_last(run, batches)

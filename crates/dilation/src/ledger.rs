@@ -25,6 +25,8 @@ pub(crate) struct Ledger {
 static LEDGERS: Mutex<Vec<&Ledger>> = Mutex::new(Vec::new());
 pub(crate) static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
 pub(crate) static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// Summed over every byte received, in microseconds: its wait for the card, and then for a thread to read it.
+pub(crate) static WAITS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 impl Ledger {
     /// A ledger for this thread, which outlives it.
@@ -46,6 +48,10 @@ pub struct Spent {
     /// Its datagrams, with IPv4's and UDP's headers.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// How long a byte that it received took to pass its card, on average.
+    pub card_wait_us: u64,
+    /// How long it then lay in a socket.
+    pub socket_wait_us: u64,
 }
 
 /// One thread's virtual time. For the rest it had nothing to do, or waited for another thread's lock.
@@ -72,7 +78,11 @@ pub fn spent() -> Spent {
         queued_us: micros(&ledger.queued),
         disk_us: micros(&ledger.on_disk),
     };
+    let [card_wait_us, socket_wait_us] =
+        WAITS.each_ref().map(|sum| sum.load(Relaxed) / RECEIVED_BYTES.load(Relaxed).max(1));
     Spent {
+        card_wait_us,
+        socket_wait_us,
         span_us: PROCESS.get().map_or(0, |process| process.timeline.loaded_since(process.joined)) as u64
             / 1000,
         threads: LEDGERS.lock().expect("no holder panics").iter().map(thread).collect(),

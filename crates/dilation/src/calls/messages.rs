@@ -11,7 +11,7 @@ use super::{errno, original, set_errno};
 use crate::{
     Nanos, PROCESS, Process, account,
     card::Card,
-    ledger::{RECEIVED_BYTES, SENT_BYTES},
+    ledger::{RECEIVED_BYTES, SENT_BYTES, WAITS},
     real::{self, SECOND},
 };
 
@@ -100,10 +100,13 @@ pub unsafe extern "C" fn recvmsg(fd: c_int, message: *mut msghdr, flags: c_int) 
     if let Some((stamp, bytes)) = (len >= 0).then(|| unsafe { arrival(message, len) }).flatten() {
         let due = process.card.as_ref().and_then(|card| card.due(fd).inspect(|_| card.clear(fd)));
         // SAFETY: the stamp lies in the caller's buffer.
-        unsafe {
-            let wall = due.unwrap_or_else(|| stamped(process, stamp.read_unaligned()))
-                + process.timeline.wall_offset();
-            stamp.write_unaligned(timeval { tv_sec: wall / SECOND, tv_usec: wall % SECOND / 1000 });
+        let came = stamped(process, unsafe { stamp.read_unaligned() });
+        let due = due.unwrap_or(came);
+        let wall = due + process.timeline.wall_offset();
+        // SAFETY: the same.
+        unsafe { stamp.write_unaligned(timeval { tv_sec: wall / SECOND, tv_usec: wall % SECOND / 1000 }) };
+        for (sum, wait) in WAITS.iter().zip([due - came, account::position(process) - due]) {
+            count(process, sum, bytes * (wait.max(0) / 1000) as u64);
         }
         count(process, &RECEIVED_BYTES, bytes);
     }

@@ -10,6 +10,7 @@ use rankcast_node::{Shaper, Wire as Socket};
 use rankcast_sim::{Card, Group, Wire};
 use rankcast_wire::Time;
 
+use super::trace::Tap;
 use crate::scenario::{Conditions, LinkSpec};
 
 /// The longest delay that frames spend before they are sealed. They wait there in order, so this bounds
@@ -85,9 +86,15 @@ impl Line {
 
     /// A shaper for datagrams that each carry `headers` bytes of IP and UDP.
     pub fn shaper(&self, headers: usize) -> Box<dyn Shaper> {
+        self.tapped_shaper(headers, None)
+    }
+
+    /// The same, which tells a trace of what it sends.
+    pub fn tapped_shaper(&self, headers: usize, tap: Option<Tap>) -> Box<dyn Shaper> {
         Box::new(Delayed {
             line: self.clone(),
             headers,
+            tap,
             held: BTreeMap::new(),
             batches: 0,
             spares: Vec::new(),
@@ -98,6 +105,7 @@ impl Line {
 struct Delayed {
     line: Line,
     headers: usize,
+    tap: Option<Tap>,
     /// Each batch with its segment size.
     held: BTreeMap<(Time, u64), (Vec<u8>, usize)>,
     batches: u64,
@@ -121,7 +129,9 @@ impl Shaper for Delayed {
     ) {
         self.release(now, socket);
         let through = |nic: &Nic| nic.pass(now, batch.len(), segment, self.headers);
-        let Some(left) = self.line.1.as_ref().map_or(Some(now), through) else { return };
+        let left = self.line.1.as_ref().map_or(Some(now), through);
+        self.tap.iter().for_each(|tap| tap.sent(batch, segment, now, left.unwrap_or(now)));
+        let Some(left) = left else { return };
         let groups = self.line.wire().send(left, batch, segment.max(1), self.headers, |len, any| any % len);
         for Group { at, span } in groups {
             let last = Time(at.0.saturating_sub(waited.as_micros() as u64));

@@ -44,6 +44,8 @@ pub enum Passage {
     Closed,
     /// The flight of the batches from `first` to just before `next` was ready to leave for these neighbours.
     Sent { first: u64, next: u64, to: Vec<String> },
+    /// Its last frame for one neighbour has passed the node's network card. The first and the last were sealed at these times.
+    Left { first: u64, to: String, first_us: Option<Micros>, last_us: Micros },
     /// A receiver handed a batch to its service.
     Decoded { seq: u64 },
 }

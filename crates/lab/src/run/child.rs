@@ -176,7 +176,7 @@ impl Controls {
 
     fn hooks(&self) -> Result<Hooks> {
         let (post, throttle, lines) = (self.post.clone(), self.throttle.clone(), self.lines.clone());
-        let trace = self.trace.clone();
+        let (trace, tapped) = (self.trace.clone(), self.trace.clone());
         let data = self.setup.folder.join(rankcast_node::folder::DATA);
         let notes = self
             .setup
@@ -194,8 +194,13 @@ impl Controls {
                 None => disk,
             })),
             shaper: Some(Box::new(move |mesh, link| {
+                let tap = tapped.as_ref().map(|trace| trace.tap(link));
                 let link = mesh.links.get(&link)?;
-                Some(lines.get(&link.name)?.shaper(if link.ends[0].address.is_ipv4() { 28 } else { 48 }))
+                Some(
+                    lines
+                        .get(&link.name)?
+                        .tapped_shaper(if link.ends[0].address.is_ipv4() { 28 } else { 48 }, tap),
+                )
             })),
         })
     }

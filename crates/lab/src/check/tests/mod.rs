@@ -479,6 +479,8 @@ fn a_dilated_run_is_void_if_over_one_in_a_hundred_of_any_hosts_timers_were_late(
     let mut records = clean("");
     let thread = ThreadTime { working_us: 75_000_000, ..ThreadTime::default() };
     let spent = Spent {
+        card_wait_us: 0,
+        socket_wait_us: 0,
         span_us: 100_000_000,
         threads: vec![thread; 2],
         sent_bytes: 1,
