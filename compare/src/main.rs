@@ -1,6 +1,7 @@
 //! Measures rankcast, Aeron, Zenoh and NATS JetStream over the same emulated links. See `docs/alternatives.md`.
 
 mod client;
+mod cores;
 mod load;
 mod net;
 mod process;

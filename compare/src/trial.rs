@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     client::{Client, Orders},
+    cores::Reserved,
     load::{Load, Score, now, sleep_until},
     net::{Network, SUBSCRIBERS, Shape, Traffic},
     process::Process,
@@ -68,8 +69,10 @@ impl Trial {
         let Self { system, rate, setting: Setting { seconds, shape } } = self;
         let memory = tempfile::Builder::new().prefix("compare-").tempdir_in("/dev/shm")?;
         symlink(memory.path(), folder.join("memory"))?;
+        let reserved = Reserved::new(system.spinning())?;
         let net = Network::new(shape)?;
-        let mut servers = system.start(&Site { net: &net, folder, rate, loss: shape.loss })?;
+        let mut servers =
+            system.start(&Site { net: &net, folder, reserved: &reserved.cores, rate, loss: shape.loss })?;
         let roles = [None].into_iter().chain((0..SUBSCRIBERS.len()).map(Some));
         let clients = roles
             .map(|subscriber| Client::start(&net, &Orders { system, folder: folder.into(), subscriber }));

@@ -12,11 +12,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures_util::{StreamExt, stream};
-use nix::{sched::sched_getaffinity, sys::prctl::set_timerslack, unistd::Pid};
+use nix::sys::prctl::set_timerslack;
 use rusteron_media_driver::{
     Aeron, AeronContext, AeronDriver, AeronDriverContext, AeronExclusivePublication, AeronSubscription,
     Handlers,
@@ -36,8 +36,8 @@ const FRAGMENT: usize = 1440;
 const TO_CONNECT: Duration = Duration::from_secs(30);
 /// The programs share their cores, and sleep this long when they find nothing to do.
 const IDLE: Duration = Duration::from_micros(20);
-/// The cores that the programs and the emulator need, beside those that spin.
-const OTHER_CORES: usize = 6;
+/// Each of the nine drivers has a spinning thread, and the first relay's has two.
+pub const SPINNING: usize = 10;
 
 /// How a message is spread over Aeron's streams.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -109,14 +109,9 @@ pub fn start(site: &Site, spread: Spread) -> Result<Vec<Process>> {
     let drivers = takers
         .map(|host| (host, driver_at(site.folder, host), if host == RELAYS[0] { 2 } else { 1 }))
         .chain(SUBSCRIBERS.map(|host| (RELAYS[1], sender_to(site.folder, host), 1)));
-    let allowed = sched_getaffinity(Pid::from_raw(0))?;
-    let mut cores = Vec::from_iter((0..1024).filter(|&core| allowed.is_set(core) == Ok(true)));
-    let needed = OTHER_CORES + drivers.clone().map(|(.., threads)| threads).sum::<usize>();
-    ensure!(cores.len() >= needed, "Aeron's threads spin, so it needs {needed} cores");
-
-    let mut servers = Vec::new();
+    let (mut cores, mut servers) = (site.reserved.iter(), Vec::new());
     for (host, folder, threads) in drivers {
-        let own = Vec::from_iter(cores.drain(cores.len() - threads..).map(|core| core.to_string()));
+        let own = Vec::from_iter(cores.by_ref().take(threads).map(usize::to_string));
         let mut command = Command::new("taskset");
         command.args(["-c", &own.join(",")]).arg(std::env::current_exe()?).arg("aeron-driver");
         command.envs(spread.settings()).env("AERON_DIR", &folder);

@@ -69,6 +69,11 @@ impl System {
         }
     }
 
+    /// How many of its threads spin.
+    pub fn spinning(self) -> usize {
+        if matches!(self.family(), Family::Aeron(_)) { aeron::SPINNING } else { 0 }
+    }
+
     /// Starts the servers.
     pub fn start(self, site: &Site) -> Result<Vec<Process>> {
         match self.family() {
@@ -105,6 +110,8 @@ pub struct Site<'a> {
     pub net: &'a Network,
     /// Its `memory` is a folder in memory.
     pub folder: &'a Path,
+    /// A core for each thread that spins.
+    pub reserved: &'a [usize],
     pub rate: u32,
     pub loss: f64,
 }
