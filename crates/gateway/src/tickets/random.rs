@@ -36,6 +36,9 @@ fn run(seed: u64, faults: f64) -> (u32, u32) {
         (ChaCha8Rng::seed_from_u64(seed), Instant::now(), tempfile::tempdir().unwrap());
     let (path, mut now) = (folder.path().join("notes"), NEVER);
     let mut gateway = Gateway::succeed(&path, None, boot, now);
+    // As its logs would show.
+    gateway.tickets.blind_until = None;
+    gateway.notes.set_first().unwrap();
     let (uses_originators, busy) = (random.random_bool(0.5), random.random_range(0.02..0.4));
     // What the RTU has yet to say, and when. It is never behind with equal commands for a minute on end.
     let (mut owed, mut behind_since) = (Vec::<(Duration, Asdu)>::new(), HashMap::new());
