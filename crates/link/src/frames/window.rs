@@ -1,4 +1,7 @@
-//! Which of a slot's numbers have opened: the guard against replay, and the measure of loss.
+//! Which of a slot's numbers have opened: the guard against replay, and the measure of loss and damage.
+//!
+//! A datagram that fails its seal is *damage* only if it stands for one that is missing. Others are forged, or of an earlier
+//! session, and any queue on the way or in the node may hold any number of those.
 
 use std::time::Duration;
 
@@ -19,11 +22,13 @@ pub(crate) struct Window {
     /// At this time, the numbers below this one are judged.
     due: (Time, u64),
     in_run: bool,
+    /// How many have failed their seal since `end` last moved, and may stand for the gap that its next move leaves.
+    failed: u64,
 }
 
 impl Window {
     pub(crate) fn new() -> Self {
-        Self { seen: [0; _], end: 0, judged: 0, due: (Time(0), 0), in_run: false }
+        Self { seen: [0; _], end: 0, judged: 0, due: (Time(0), 0), in_run: false, failed: 0 }
     }
 
     /// The number nearest to the newest that ends in these bits.
@@ -46,6 +51,14 @@ impl Window {
         true
     }
 
+    /// Records a datagram that has failed its seal, with the number that it `claimed`.
+    pub(crate) fn reject(&mut self, claimed: Option<u64>, health: &mut LinkHealth) {
+        match claimed.filter(|&number| number < self.end) {
+            Some(overtaken) if overtaken >= self.judged && !self.has(overtaken) => health.damaged += 1,
+            _ => self.failed += 1,
+        }
+    }
+
     /// Counts the gaps that have stood long enough. Returns whether it was time to.
     pub(super) fn settle(&mut self, now: Time, health: &mut LinkHealth) -> bool {
         let due = now >= self.due.0;
@@ -57,9 +70,12 @@ impl Window {
     }
 
     fn advance(&mut self, end: u64, health: &mut LinkHealth) {
+        let failed = std::mem::take(&mut self.failed);
         if self.end == 0 {
             // What was sent before this lane began to listen is not the link's loss.
             self.judged = end - 1;
+        } else {
+            health.damaged += failed.min(end - 1 - self.end);
         }
         let start = end.saturating_sub(SPAN);
         self.judge(start, health);
@@ -125,6 +141,20 @@ mod tests {
     fn gaps_are_loss_and_reordering_is_not() {
         let (_, health) = feed([0, 2, 1, 1, 6, 7, 9]);
         assert_eq!((health.received, health.lost, health.loss_runs), (6, 4, 2));
+    }
+
+    #[test]
+    fn a_failed_seal_is_damage_only_if_it_stands_for_a_missing_datagram() {
+        let damaged = |arrivals: &[Result<u64, u64>]| {
+            let (mut window, mut health) = (Window::new(), LinkHealth::default());
+            arrivals.iter().for_each(|arrival| match *arrival {
+                Ok(number) => _ = window.admit(number, &mut health),
+                Err(claimed) => window.reject(Some(claimed), &mut health),
+            });
+            health.damaged
+        };
+        assert_eq!(damaged(&[Ok(0), Err(1), Err(77), Ok(3), Ok(5), Err(4)]), 3);
+        assert_eq!(damaged(&[Err(0), Err(1), Ok(2), Err(2), Err(3), Err(900), Ok(3), Ok(9)]), 0);
     }
 
     #[test]

@@ -152,7 +152,30 @@ fn a_thread_that_is_late_to_learn_of_a_new_session_gets_no_link_blamed_for_damag
             late.open(pair.now, LANE, datagram, datagram.len(), &mut Vec::new());
         }
         assert_eq!(pair.ends.each_ref().map(|end| end.link.health().damaged), [0; 2]);
-        pair.ends[restarts].receive(pair.now, &sealed[0]);
-        assert_eq!(pair.ends[restarts].link.health().damaged, 1, "more than that is damage");
+    }
+}
+
+#[test]
+fn no_number_of_an_earlier_sessions_datagrams_is_damage_and_one_of_this_session_is() {
+    for (restarts, name) in NAMES.into_iter().enumerate() {
+        let (mut pair, frames) = (Pair::settled(|_| {}), vec![Bytes::from_static(b"frame"); 640]);
+        let seal = |pair: &mut Pair| {
+            let (channel, mut sealed) = (pair.ends[1 - restarts].channel.as_mut().unwrap(), Vec::new());
+            channel.seal(LANE, &frames, &mut [0; _], |batch, segment| {
+                sealed.extend(batch.chunks(segment).map(Vec::from))
+            });
+            sealed
+        };
+        // These wait in a starved node's backlog, while the next handshake passes them.
+        let old = seal(&mut pair);
+        pair.restart(restarts, &[name]);
+        pair.run(ms(1_000));
+        let mut new = seal(&mut pair);
+        *new[600].last_mut().unwrap() ^= 1;
+        let end = &mut pair.ends[restarts];
+        [&old, &new[..100], &old, &new[100..600]].concat().iter().for_each(|it| end.receive(pair.now, it));
+        assert_eq!(end.link.health().damaged, 0);
+        new[600..].iter().for_each(|datagram| end.receive(pair.now, datagram));
+        assert_eq!(end.link.health().damaged, 1);
     }
 }
