@@ -20,6 +20,9 @@ const JOINED_BYTES: usize = 200 << 10;
 const JOINED_GAP: Duration = Duration::from_millis(2);
 /// What a worker works off in one round, by [`Run::work`]: about a millisecond.
 pub(crate) const ROUND_WORK: usize = 4 * JOINED_BYTES;
+/// A worker that is short of processor time takes far longer over that, and its neighbours give up a session that has been
+/// silent for 0.2 s. So the clock too ends each part of a round.
+pub(crate) const SLICE: Duration = Duration::from_millis(20);
 /// What it reads from one socket in a round, so that the others, mail and timers get their turn: 64 full batches.
 const ROUND_READ: usize = 4 << 20;
 /// A lone datagram takes as long as so many more bytes would, with the packets that an acknowledgement releases.
@@ -143,13 +146,21 @@ impl Backlog {
         Ok(())
     }
 
-    /// Returns whether there was room.
-    pub fn offer_message(&mut self, message: Message) -> bool {
+    /// Returns whether there was room. One that `has_waited` its turn already, as datagrams, goes before all runs.
+    pub fn offer_message(&mut self, message: Message, has_waited: bool) -> bool {
         let has_room = self.room_for_messages > 0;
         if has_room {
-            self.room_for_messages -= self.entries.push_back_mut(Entry::Message(message)).weight() as isize;
+            let is_ahead = |entry: &Entry| !has_waited || matches!(entry, Entry::Message(_));
+            let place = self.entries.partition_point(is_ahead);
+            self.room_for_messages -=
+                self.entries.insert_mut(place, Entry::Message(message)).weight() as isize;
         }
         has_room
+    }
+
+    /// Whether such a message would be the next entry.
+    pub fn would_lead(&self, has_waited: bool) -> bool {
+        self.entries.front().is_none_or(|first| has_waited && matches!(first, Entry::Run(_)))
     }
 
     /// Whether all that waits is a run of frames that no other long read could join.
@@ -222,11 +233,11 @@ mod tests {
             |link, byte| Message::heard(LinkId(link), Lane::Mesh, Topic::Gossip, vec![byte; 1_000].into());
         let mut backlog = Backlog::new(1, 3_000);
         assert!(backlog.offer(run(0, 1)).is_ok() && backlog.offer(run(0, 2)).is_err());
-        let taken =
-            [(0, 3), (1, 4), (0, 5), (0, 6)].map(|(link, byte)| backlog.offer_message(message(link, byte)));
+        let taken = [(0, 3), (1, 4), (0, 5), (0, 6)]
+            .map(|(link, byte)| backlog.offer_message(message(link, byte), false));
         assert_eq!(taken, [true, true, true, false]);
         assert_eq!(backlog.take_messages(LinkId(1)).len(), 1);
-        assert!(backlog.offer_message(message(0, 7)));
+        assert!(backlog.offer_message(message(0, 7), false));
         assert_eq!(drain(&mut backlog), [[1], [3], [5], [7]]);
     }
 }

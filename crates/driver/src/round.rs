@@ -78,15 +78,24 @@ impl<O: Clone> Driver<O> {
         self.worker.load.woke(expected, woke);
         // What is due to leave does not wait for what has come since.
         self.worker.ports.release(host);
+        self.worker.begin_slice(woke);
         let (mut drained, mut prompt) = (true, 0..PROMPT_RUNS);
         for &socket in readable {
             drained &= read_round(|| {
                 let len = self.read(socket, host)?;
                 if self.worker.backlog.is_one_full_run()
                     && prompt.next().is_some()
+                    && self.worker.has_time(host)
                     && let Some(Entry::Run(run)) = self.worker.backlog.next()
                 {
                     self.worker.open(run, host);
+                }
+                // A neighbour that gets no answer asks for a pulse ever more often, which would make reading last longer still.
+                if let Some(links) = &mut self.links
+                    && !self.worker.has_time(host)
+                {
+                    links.advance(&mut self.worker, host);
+                    self.worker.begin_slice(host.now());
                 }
                 Some(len)
             });
@@ -122,7 +131,9 @@ impl<O: Clone> Driver<O> {
 
     fn work_off(&mut self, host: &mut dyn Host<O>) {
         let mut work = 0;
+        self.worker.begin_slice(host.now());
         while work < ROUND_WORK
+            && (work == 0 || self.worker.has_time(host))
             && let Some(entry) = self.worker.backlog.next()
         {
             work += entry.work();

@@ -8,11 +8,15 @@ use std::{
 use rankcast_link::Kind;
 use rankcast_protocol::Input;
 use rankcast_topology::{Buffer, LinkId};
-use rankcast_wire::{Counter, Identity, Lane, Topic};
+use rankcast_wire::{Counter, Identity, Lane, Time, Topic};
 
 use crate::{
-    BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run, backlog::Backlog,
-    feeds::Feeds, lanes::Running, load::Detector, ports::Ports,
+    BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run,
+    backlog::{Backlog, SLICE},
+    feeds::Feeds,
+    lanes::Running,
+    load::Detector,
+    ports::Ports,
 };
 
 pub(crate) struct Worker<O> {
@@ -26,6 +30,8 @@ pub(crate) struct Worker<O> {
     /// Worker 0's own messages, which its links take before they do anything else.
     pub outgoing: Vec<Message>,
     pub load: Detector,
+    /// When the present part of the round has used up its [`SLICE`].
+    slice_ends: Time,
 }
 
 impl<O: Clone> Worker<O> {
@@ -41,8 +47,29 @@ impl<O: Clone> Worker<O> {
         let quarter = identity.mesh.allowance(identity.node, Buffer::Backlog) / readers.len() / 4;
         let backlog =
             Backlog::new(frames.min(3 * quarter), Class::Messages.budget(role, identity.room).min(quarter));
-        let (lanes, outgoing, load) = Default::default();
-        Self { index, placement, identity, backlog, feeds, ports: Ports::new(), lanes, outgoing, load }
+        let (lanes, outgoing, load, slice_ends) = Default::default();
+        Self {
+            index,
+            placement,
+            identity,
+            backlog,
+            feeds,
+            ports: Ports::new(),
+            lanes,
+            outgoing,
+            load,
+            slice_ends,
+        }
+    }
+
+    /// Begins a part of a round.
+    pub fn begin_slice(&mut self, now: Time) {
+        self.slice_ends = now + SLICE;
+    }
+
+    /// Whether that part may take on more work.
+    pub fn has_time(&self, host: &dyn Host<O>) -> bool {
+        host.now() < self.slice_ends
     }
 
     pub fn runs(&self, lane: Lane) -> bool {
@@ -127,10 +154,11 @@ impl<O: Clone> Worker<O> {
             Mail::Links(_) => debug_assert!(false, "only worker 0 has the links"),
             Mail::Sealed(run) => self.queue(run, host),
             Mail::Frames(link, lane, priority, frames) => self.ports.send(link, lane, priority, frames, host),
-            // On worker 0 it has waited its turn already, as datagrams.
-            Mail::Message(message) if self.index == 0 || self.backlog.is_empty() => self.hear(message, host),
+            Mail::Message(message) if self.backlog.would_lead(self.index == 0) && self.has_time(host) => {
+                self.hear(message, host);
+            }
             Mail::Message(message) => {
-                let queued = self.backlog.offer_message(message);
+                let queued = self.backlog.offer_message(message, self.index == 0);
                 host.count(Counter::MessagesDropped, (!queued).into());
             }
             Mail::Lingering(link, bytes) => {

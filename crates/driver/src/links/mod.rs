@@ -140,7 +140,7 @@ impl<O: Clone> Links<O> {
             host.spend(Work::LinkDatagram, 1, 0);
             host.count(Counter::Stray, (!slot.link.receive_from(now, reached, from, datagram)).into());
         }
-        (slot.due, slot.heard) = (now, reached);
+        (slot.due, slot.heard) = (now, slot.heard.max(reached));
         // Frames right behind these may need the session that these began.
         self.dispatch(link, local, host);
     }
@@ -186,6 +186,10 @@ impl<O: Clone> Links<O> {
 
     /// Runs the links that have had input or are due.
     pub fn advance(&mut self, local: &mut Worker<O>, host: &mut dyn Host<O>) {
+        // This goes first, so that word of an overload leaves in the round that finds it.
+        if self.report_at <= host.now() {
+            self.beat(host.now(), local, host);
+        }
         self.send_outgoing(local, host);
         let (now, mut advanced) = (host.now(), Vec::new());
         // Every link's whole window in one round would hold up the next pulses, until a starved node lost its sessions.
@@ -198,9 +202,6 @@ impl<O: Clone> Links<O> {
         self.adopt_if_ready(local, host);
         if self.rewire_at() <= now {
             self.rewire(local, host);
-        }
-        if self.report_at <= now {
-            self.beat(now, local, host);
         }
     }
 

@@ -65,7 +65,6 @@ fn hub(receivers: usize) -> Sample {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a starved relay loses sessions")]
 fn a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones() {
     // It is always busy at each share, but how late that makes batches varies widely.
     // So shares are tried until five have left it seconds behind, and sessions must hold at every one.
@@ -89,12 +88,12 @@ fn keeps_and_starts_sessions(cpu_share: f64) -> Duration {
         rig.load(4000);
         assert!(
             rig.status("m").bad_links.iter().all(|bad| bad.kind != LinkFault::Down),
-            "known bug: a starved relay loses sessions, at {cpu_share}"
+            "a starved relay loses sessions, at {cpu_share}"
         );
         assert_eq!(
             rig.world.counters(relay)[Counter::LinkDowns],
             downs + restarts,
-            "known bug: a starved relay loses sessions, at {cpu_share}"
+            "a starved relay loses sessions, at {cpu_share}"
         );
     }
     rig.world.set_cpu_share(relay, None);
@@ -208,13 +207,12 @@ fn a_receiver_that_is_short_of_processor_time_does_not_get_its_uplink_called_wit
 }
 
 #[test]
-#[should_panic(expected = "known bug: a starved relay is called withholding")]
 fn an_overloaded_relay_with_no_way_to_a_monitor_is_not_called_withholding() {
     let relays = Sample::new().stream("s", &["a", "b"]).link("b", "c").attach("m", Role::Monitor, &["c"]);
     let sample = (0..12).fold(relays, |sample, number| sample.receiver(&format!("x{number}"), &["a", "c"]));
     let kinds = kinds_when_starved(&sample, "a", &[0.002, 0.004, 0.006, 0.008]);
     assert!(
         kinds.contains(&LinkFault::Overloaded) && !kinds.contains(&LinkFault::Withholding),
-        "known bug: a starved relay is called withholding: {kinds:?}"
+        "a starved relay is called withholding: {kinds:?}"
     );
 }

@@ -59,6 +59,8 @@ pub(super) struct Pass<'a> {
     pub routes: &'a Routes,
     /// Whether this node has no time for messages.
     pub is_busy: bool,
+    /// How many more may be sent.
+    pub answers: usize,
 }
 
 impl Downlink {
@@ -211,7 +213,7 @@ impl Downlink {
                 }
                 let Some(form) = self.admit(pass, peer, priority, out) else { break 'holes };
                 let answered = self.answer(seq..seqs.end, form, peer, pass, out);
-                seqs.start = answered.end;
+                (seqs.start, pass.answers) = (answered.end, pass.answers - 1);
                 sent.insert(answered);
             }
         }
@@ -223,6 +225,10 @@ impl Downlink {
     /// How the next answer goes (F6), if it may go now.
     fn admit(&mut self, pass: &Pass, peer: Peer, priority: Priority, out: &mut Outbox) -> Option<Form> {
         let (now, routes, (quota, rate)) = (out.now, pass.routes, self.quota);
+        if pass.answers == 0 {
+            self.due = Some(now + Duration::from_micros(1));
+            return None;
+        }
         if !quota.has(now, 1) {
             // It waits for what comes in a tenth of the link's hold, which keeps flights together.
             let some = (rate as f64 * HOLD.as_secs_f64() / 10.0) as u64;

@@ -31,11 +31,18 @@ use crate::{
 /// A child's backlog that is expiring gets so many shares of an uplink. The rest lets the others gain little, and lose nothing yet.
 const EXPIRING_WEIGHT: f64 = 8.0;
 
+/// The most answers that one input sets off. The node's pulses and its other streams wait until those have left.
+const BURST_ANSWERS: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct Server {
     children: BTreeMap<LinkId, Downlink>,
     packer: Packer,
     busy: Busy,
+    /// The child that got the last answer of a pass which could not serve all. The next pass begins after it.
+    last_served: Option<LinkId>,
+    /// The time of the last pass, and what it left of [`BURST_ANSWERS`]. One input may bring many passes.
+    burst: (Time, usize),
 }
 
 impl Server {
@@ -93,13 +100,23 @@ impl Server {
     ) {
         let has_work = self.holes().any(|(_, hole)| hole.class >= Class::Backlog);
         let is_busy = self.busy.update(has_work, out);
-        let pass = &mut Pass { store, packer: &mut self.packer, routes, is_busy };
-        for (&link, child) in self.children.iter_mut().filter(|(_, child)| !child.holes.is_empty()) {
+        let answers = if self.burst.0 < out.now { BURST_ANSWERS } else { self.burst.1 };
+        let pass = &mut Pass { store, packer: &mut self.packer, routes, is_busy, answers };
+        let mut waiting =
+            Vec::from_iter(self.children.iter_mut().filter(|(_, child)| !child.holes.is_empty()));
+        let first = waiting.partition_point(|&(&link, _)| Some(link) <= self.last_served);
+        waiting.rotate_left(first);
+        for (&link, child) in waiting {
+            let had_answers = pass.answers > 0;
             child.serve(pass, parts(link), out);
+            if had_answers && pass.answers == 0 {
+                self.last_served = Some(link);
+            }
             if cfg!(debug_assertions) {
                 child.check();
             }
         }
+        self.burst = (out.now, pass.answers);
         self.packer.end_pass();
     }
 
