@@ -26,6 +26,11 @@ The false charge was a race. The relay found its overload at the very end of a r
 [False lines](flow-a-starved-end-passes-for-a-slow-line.md) were mended meanwhile. That alone still lost sessions at 5 shares of 20, and the first test begins with two of those.
 An earlier try, of eight answers for each child in a pass and rounds of 50 ms, had failed for the second and third reasons.
 
+The new timing brought two more false charges to light, in tests that had passed by chance:
+
+- A relay counted its queue as a sign of overload only when it reached a frame that had come after the queue began, which took over a second at 0.2%. Now a queue that has lasted half a second counts.
+- A relay behind a lossy link stopped naming that link as the cause of its shortage once two samples together brought over half, while its child's charge stood until three quarters. Now a cause stays for as long as its link is under three quarters.
+
 **Cost.** A worker with a whole core never reaches the 20 ms. Children take turns when more than 64 answers are due at once.
 
 **What remains.** At 0.2% of a core, one lone flight takes 90 ms and a pulse for each of 17 links 40 ms. Sessions are lost there, and their links are rightly reported as down.

@@ -88,6 +88,7 @@ impl Detector {
     /// Takes frames that `reached` the machine then, and whose turn has come `now`. Returns whether they were late, and that was no hiccup.
     pub fn opened(&mut self, reached: Time, now: Time) -> bool {
         let wait = now.since(reached);
+        let is_late = wait > LATE && !matches!(self.state, State::Prompt);
         let stands = wait > LATE
             && match self.state {
                 State::Prompt => false,
@@ -106,7 +107,8 @@ impl Detector {
             State::Late { .. } => self.state,
             State::Prompt => State::Late { since: now },
         };
-        stands && lasts || wait.min(self.lag) > LATE
+        // A queue that has lasted need not be worked off first, as word of it must outrun the charges that it explains.
+        is_late && lasts || wait.min(self.lag) > LATE
     }
 
     fn is_busy(&self, now: Time) -> bool {

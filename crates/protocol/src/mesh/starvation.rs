@@ -30,12 +30,6 @@ pub struct Starvation {
 impl Starvation {
     /// Takes a sample: what the node emitted, and what each link of the plan brought.
     pub fn judge(&mut self, node: Yield, links: BTreeMap<LinkId, Yield>, [began, now]: [Time; 2]) {
-        // A child's samples end at other times, so its charge may stand for over one of them after this node's last.
-        let is_past = |sign: Time| now.since(sign) >= EXCUSE && sign < began;
-        self.at.take_if(|at| is_past(*at));
-        if is_past(self.caused_at) {
-            self.causes.0.clear();
-        }
         // Dormant feeds may make up for the usual ones, which are at fault all the same.
         let is_unfed = !links.is_empty() && links.values().all(|link| starves(link.good, link.expected));
         if is_unfed
@@ -47,6 +41,12 @@ impl Starvation {
             if !causes.is_empty() {
                 (self.causes, self.caused_at) = ((causes, began), now);
             }
+        }
+        // A child's samples end at other times, so its charge may stand for over one of them after this node's last.
+        let is_past = |sign: Time| now.since(sign) >= EXCUSE && sign < began;
+        self.at.take_if(|at| is_past(*at));
+        if is_past(self.caused_at) {
+            self.causes.0.clear();
         }
         self.last = links;
     }
@@ -61,7 +61,12 @@ impl Starvation {
         let lasts = |(id, link): &(&LinkId, &Yield)| {
             self.last.get(id).is_some_and(|last| 2 * (last.good + link.good) <= last.expected + link.expected)
         };
-        short.into_iter().filter(lasts).map(|(&id, _)| id).collect()
+        // A child's charge stands until its feed is no longer short, and so must the cause.
+        short
+            .into_iter()
+            .filter(|link| lasts(link) || self.causes.0.contains(link.0))
+            .map(|(&id, _)| id)
+            .collect()
     }
 }
 
