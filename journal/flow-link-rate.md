@@ -128,7 +128,7 @@ No trunk went down at any of 57 capacities from 48 to 104 kbit/s. Meshes of ten 
 - **The code did not shrink.** The three groups had 2,240 lines and 92 constants, and the target was half. With every new file they have about 2,630 lines and 64 constants, and some of those are pairs, beside a dozen bare numbers.
   The window went from about 1,060 lines to 380. But the estimator, the gauge and the priorities are new, and credit was not touched.
 - **The estimator is too intricate.** Spacing and trials can each hide the other's evidence, and most of its rules settle that. A reader that reported which datagrams it had timed would let the sender compare their departures and arrivals, and those rules could go.
-- `long-bursts-on-a-long-trunk` still loses batches on about 1 seed in 32. In the one that we traced, trials held the link to 57 to 76% of its rate for 6 s, because late copies looked like a queue. We did not show that this is the cause.
+- `long-bursts-on-a-long-trunk` still lost batches on about 1 seed in 32. [Trials of loss and copies](flow-own-loss.md) were the cause.
 - Behind a real `tbf` of 2.3 Mbit/s, a stream of 1.6 ended 3 s behind after a fade, and 5.8 s behind a policer. On 0.6.0 a tester saw 0.75 s. Trials cost about a tenth of the line, and the first flood's loss kept spares high. Both were changed afterwards. A tester then saw a final lag of at most 50 ms, but the fade's slowest batch still took 3.2 to 3.4 s, against 1.5 to 1.7.
 - Only a shaper's rate that has been timed is held steadily. Other policed rates follow a sawtooth between 75 and 125%.
 - If the first datagram after a fade takes longer than a busy link may be silent, the link goes down once. That is at under about 60 kbit/s, on a round trip of a few milliseconds.

@@ -1,11 +1,15 @@
-# Batches from before a cut are lost on a long trunk that lost 42%
+# Batches from before a cut were lost on a long trunk that lost 42%
 
-It is open, and **a regression:** 0.6.0 holds this scenario on all its 512 seeds.
+It is mended. It was a regression: 0.6.0 held this scenario on all its 512 seeds.
 
-**How it shows.** A trunk of 662 ms loses 42% of its datagrams in runs of 9, for 17 s, and is then cut for 45 s. The log keeps batches for only 35 s.
-With [one flow control](../flow-control.md), repair does not bring all that was owed before the cut. Seeds 56, 91, 163, 172, 186 and 199 lose 7 to 58 batches, of about 230 seeds that were run. Subscribers get a notice.
+**How it showed.** A trunk of 662 ms loses 42% of its datagrams in runs of 9, for 17 s, and is then cut for 45 s. The log keeps batches for only 35 s.
+With [one flow control](../flow-control.md), repair did not bring all that was owed before the cut. Seeds 56, 91, 163, 172, 186 and 199 lost 7 to 58 batches.
+The same scenario with 48% lost in runs of 30 failed on about one seed in 25, on 0.6.0 too.
 
-**Cause.** Not traced, and no fix was tried. The full sweep first ran on the new code just before it was handed in. `long-bursts-on-a-long-trunk` is the same scenario with longer runs, and fails about as often, so one cause is likely.
-Look first at the measured rate, which a cursor never exceeds: two earlier losses came from a rate that read too low and rose too slowly.
+**Cause.** The link took loss that was the path's own for a full path, and put it on trial by sending less. It cut the trunk from 740 to 136 kB/s for 2.5 s, and the
+short last hop to 1.3 kB/s for 3 s, which held up heartbeats too. Besides, late copies of packets passed for a queue and for reordering. The cursors, which were the second suspect, were not at fault.
 
-**Test.** `scenarios/failing/heavier-loss-on-a-long-trunk.toml`, with the limits and seeds that it had.
+**Fix.** Only loss with steady delivery is put on trial, and copies are marked and take turns. [Loss that is the path's own](../flow-own-loss.md) has the traces and each change's gain.
+
+**Tests.** `scenarios/heavier-loss-on-a-long-trunk.toml` and `scenarios/long-bursts-on-a-long-trunk.toml`, with the limits and seeds that they had,
+and `runs_of_loss_never_lower_the_rate` in `crates/link`.

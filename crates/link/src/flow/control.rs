@@ -199,6 +199,8 @@ impl Control {
         let memory = 16 * (round_trip + HOST_DELAY);
         let until = now + LATELY.max(memory);
         self.expected = match (heavy.map(RecentLoss::run).reduce(f64::max), self.expected) {
+            // A quiet link sees only the ends of runs.
+            (Some(run), (Loss::Heavy(held), _)) => (Loss::Heavy(run.max(held)), until),
             (Some(run), _) => (Loss::Heavy(run), until),
             (_, held @ (Loss::Heavy(_), at)) if now < at && !is_reordered => held,
             _ if has_lost => (Loss::Light, now + memory),

@@ -8,6 +8,7 @@ mod bucket;
 mod control;
 mod estimator;
 mod gauge;
+mod policer;
 mod reports;
 mod scheduler;
 mod spacing;

@@ -1,8 +1,8 @@
 //! What each end tells the other in its pulses.
 //!
 //! After a pulse's flags come the hold and the lag in microseconds (4 B each), the missing frames in percent (1 B), and the MiB
-//! that may wait behind lost packets (1 B). From format 7, a link that is in use adds a byte of 1 and six numbers (4 B each):
-//! the two of [`Arrivals`], the rate that this end has found for its own sending, and the counts of [`Fates`].
+//! that may wait behind lost packets (1 B). From format 7, a link that is in use adds a byte of 1, or of 2 if its delivery is
+//! steady, and six numbers (4 B each): the two of [`Arrivals`], the rate that this end has found for its own sending, and the counts of [`Fates`].
 
 use std::time::Duration;
 
@@ -93,8 +93,8 @@ impl Reports {
         self.told = (now, self.near);
         [self.near.hold, self.near.lag].iter().for_each(|wait| pulse.put_u32(wait.as_micros() as u32));
         pulse.extend([self.near.missing, (MOST_UNACKED >> 20) as u8]);
-        if let Some(Arrivals { line, delivered }) = self.near.arrivals.filter(|_| measures) {
-            pulse.push(1);
+        if let Some(Arrivals { line, delivered, is_steady }) = self.near.arrivals.filter(|_| measures) {
+            pulse.push(1 + u8::from(is_steady));
             [line, delivered, self.near.pace.unwrap_or(0)]
                 .into_iter()
                 .chain(counts)
@@ -108,7 +108,7 @@ impl Reports {
         let (hold, lag, missing) = (wait()?.min(MOST_HOLD), wait()?.min(MOST_LAG), *said.first()?);
         let before =
             std::mem::replace(&mut self.far, Report { hold, lag, missing, arrivals: None, pace: None });
-        let [_, _, 1, ref rest @ ..] = *said else {
+        let [_, _, kind @ (1 | 2), ref rest @ ..] = *said else {
             // A percentage shows that it is new only by changing.
             let lost = JUDGED * f64::from(missing.min(100)) / 100.0;
             let is_new = missing != before.missing && self.far_counts.is_none();
@@ -117,7 +117,7 @@ impl Reports {
         let [line, delivered, pace, counts @ ..] =
             rest.as_chunks().0.first_chunk::<6>()?.map(u32::from_be_bytes);
         (self.far.arrivals, self.far.pace) =
-            (Some(Arrivals { line, delivered }), Some(pace).filter(|&pace| pace > 0));
+            (Some(Arrivals { line, delivered, is_steady: kind == 2 }), Some(pace).filter(|&pace| pace > 0));
         Some(Fates::since(self.far_counts.get_or_insert(counts), counts))
     }
 }

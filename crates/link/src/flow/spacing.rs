@@ -3,7 +3,7 @@
 //! No datagram can follow another more closely than the line takes to send it. Loss and idleness only widen the gap, so the
 //! closest of a few is the line's own, however much is lost.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankcast_wire::Time;
 
@@ -17,16 +17,26 @@ const RESOLUTION: Duration = Duration::from_micros(200);
 pub(super) const GAPS: usize = 12;
 /// Jitter shortens some gaps. So the closest counts only if it beats the upper quartile by this factor.
 pub(super) const OUTLIER: f64 = 1.3;
-/// What is delivered is a mean over this long.
-const SPAN: Duration = Duration::from_millis(100);
+/// On a trickle, a dozen gaps go back to before the fade. So they count for this long.
+const FRESH: Duration = Duration::from_millis(1_200);
+/// Delivery is measured in spans of so many bytes, within these bounds on their time. A full path fills them all alike, and runs of
+/// loss do not.
+const SPAN: (usize, Range<Duration>) = (32_000, Duration::from_millis(15)..Duration::from_millis(100));
+/// It is steady if the rates of so many spans in a row lie within this factor.
+const STEADY: (usize, f64) = (8, 1.5);
+/// A full path is never idle for as long as so many bytes take.
+const IDLE_BYTES: f64 = 4_500.0;
+/// With fewer bytes a second, a span holds too few datagrams to tell, and pulses alone would be steady.
+const LEAST_STEADY: u32 = 32_000;
 
 /// What has arrived at this end, in bytes a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Arrivals {
     /// By the closest spacing. It is `u32::MAX` if no limit shows, and 0 if too little has been timed of late.
     pub line: u32,
-    /// The higher mean of the last two spans.
+    /// In the last span, and whether the spans before it were like it.
     pub delivered: u32,
+    pub is_steady: bool,
 }
 
 #[derive(Default)]
@@ -39,9 +49,10 @@ pub(crate) struct Spacing {
     /// The rates that the last gaps have shown with when, and how many there have been.
     rates: [(Time, u32); GAPS],
     gaps: usize,
-    /// When this span began with its bytes so far, and the means of the last two.
+    /// When this span began with its bytes so far, and the rates of the last few, the latest first.
     span: (Time, usize),
-    means: [u32; 2],
+    means: [u32; STEADY.0],
+    last: Time,
 }
 
 impl Spacing {
@@ -53,11 +64,16 @@ impl Spacing {
     pub fn note(&mut self, reached: Time, read: &[u8], segment: usize) {
         let per_second = |bytes: usize, time: Duration| (bytes as f64 / time.as_secs_f64()) as u32;
         let bytes = read.len() + read.len().div_ceil(segment.max(1)) * self.headers;
-        if reached >= self.span.0 + SPAN {
-            (self.means, self.span) =
-                ([self.means[1], per_second(self.span.1, reached.since(self.span.0))], (reached, 0));
+        let gap = reached.since(self.last);
+        self.last = self.last.max(reached);
+        if gap > SPAN.1.start && gap.as_secs_f64() * f64::from(self.means[0]) > IDLE_BYTES {
+            self.means[1..].fill(0);
         }
         self.span.1 += bytes;
+        if reached >= self.span.0 + if self.span.1 >= SPAN.0 { SPAN.1.start } else { SPAN.1.end } {
+            self.means.rotate_right(1);
+            (self.means[0], self.span) = (per_second(self.span.1, reached.since(self.span.0)), (reached, 0));
+        }
         // A short datagram can overtake the one before it, and a padded pulse travels alone.
         if read.len() < TIMED_BYTES && self.between < 2 * TIMED_BYTES || slot_in(read) == Some(PULSE) {
             self.between += bytes;
@@ -75,8 +91,7 @@ impl Spacing {
     }
 
     pub fn arrivals(&self, now: Time) -> Arrivals {
-        // On a trickle, a dozen gaps go back to before the fade.
-        let mut rates = self.rates.map(|(at, rate)| if now < at + 12 * SPAN { rate } else { 0 });
+        let mut rates = self.rates.map(|(at, rate)| if now < at + FRESH { rate } else { 0 });
         rates.sort_unstable();
         let line = match &rates[rates.partition_point(|&rate| rate == 0)..] {
             fresh @ &[_, _, .., highest] => {
@@ -85,6 +100,11 @@ impl Spacing {
             }
             _ => 0,
         };
-        Arrivals { line, delivered: self.means[0].max(self.means[1]) }
+        let (least, most) =
+            self.means.iter().fold((u32::MAX, 0), |(least, most), &it| (least.min(it), most.max(it)));
+        let is_steady = least >= LEAST_STEADY
+            && f64::from(most) < STEADY.1 * f64::from(least)
+            && now < self.span.0 + 2 * SPAN.1.end;
+        Arrivals { line, delivered: self.means[0], is_steady }
     }
 }

@@ -13,6 +13,7 @@ use rankcast_wire::Time;
 use super::{
     Acks, Endpoint, Incoming,
     acks::Observer,
+    ids::unmark_copy,
     numbering::{Handshake, Numbering},
     sorter::{Reader, Sorter},
     tls,
@@ -80,15 +81,19 @@ impl Connection {
         &mut self,
         now: Instant,
         arrival: Arrival,
-        datagram: BytesMut,
+        mut datagram: BytesMut,
         endpoint: &mut Endpoint,
     ) -> bool {
         self.unanswered.get_or_insert(arrival.reached.0);
+        let is_copy = unmark_copy(&mut datagram);
         let Some(number) = self.numbering.as_ref().and_then(|numbering| numbering.read(&datagram)) else {
             return endpoint.route(now, arrival, datagram, Some(self));
         };
         self.sorting(now, endpoint, |sorter, reader| {
-            sorter.push(arrival.now, number, (arrival, datagram), reader)
+            if !is_copy {
+                sorter.time(arrival.now, number);
+            }
+            sorter.push(arrival.now, number, (arrival, datagram), reader);
         })
     }
 

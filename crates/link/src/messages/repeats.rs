@@ -3,6 +3,9 @@
 //! Each loss of a packet holds up its stream for another round trip. On a long and very lossy path, some packet is always being
 //! lost for the third or fourth time. So where the link has idle room, it copies what QUIC resends, and at worst everything.
 //!
+//! Copies take turns in that room until QUIC would resend anyway, so a clump of messages gets as many as a round trip holds.
+//! They come late by design. So each is marked, lest it pass for reordering, and no round trip that it may explain counts as a queue.
+//!
 //! QUIC's probes back off without limit, and take a lost acknowledgement for a longer round trip. So the link sends its own.
 
 use std::{collections::VecDeque, time::Duration};
@@ -10,14 +13,17 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use rankcast_wire::{Time, earliest};
 
-use super::HOST_DELAY;
+use super::{HOST_DELAY, ids::mark_copy};
 use crate::{Terms, liveness::LEAST_PATIENCE};
 
 /// A resending on a longer path costs more. So each such part of a round trip adds a copy of it, and from one, heavy loss has
 /// every packet copied.
 const LONG: Duration = Duration::from_millis(400);
-/// So many copies, or pings in a row, outlast most runs of 30 losses.
-const MOST: u32 = 64;
+/// A packet gets so many copies for each datagram of a mean run of losses, which leaves one run in 400 to outlast them. The most
+/// are enough for runs of 30.
+const COPIES: (f64, u32) = (6.0, 192);
+/// Pings into a silence grow twice as far apart with each so many. A run must end in both directions before one is answered.
+const PINGS: u32 = 64;
 /// So that copying ends soon after the loss does.
 const MOST_OWED: usize = 256 << 10;
 /// A link that loses nothing is pinged after this long, or four round trips, as its neighbour may only be slow.
@@ -33,14 +39,27 @@ pub(crate) enum Loss {
     Heavy(f64),
 }
 
+/// A batch that is yet to be copied.
+struct Copies {
+    batch: Bytes,
+    segment: usize,
+    left: u32,
+    /// When the next is due, the least time between two, and when the rest are of no use.
+    due: Time,
+    gap: Duration,
+    until: Time,
+}
+
 pub(crate) struct Repeats {
     pub loss: Loss,
     pub round_trip: Duration,
     /// The bytes that QUIC has lost, and that are yet to be copied.
     owed: usize,
-    /// Each batch with when it is due and its segment size, and their bytes in all.
-    waiting: VecDeque<(Time, Bytes, usize)>,
+    /// The next to be due comes first. These are the bytes of all their copies.
+    waiting: VecDeque<Copies>,
     waiting_bytes: usize,
+    /// When the newest batch that has been copied was first sent, and the time that its copies were spread over.
+    copied: (Time, Duration),
     /// While a message is unacknowledged: when a packet last left, and the pings since the last acknowledgement.
     silence: Option<(Time, u32)>,
 }
@@ -49,9 +68,9 @@ impl Repeats {
     /// A session's first datagram may end the handshake. QUIC resends it after three round trips, and a silent neighbour
     /// is given up after two and some time. So it is copied too, where that time is under a round trip.
     pub fn new(terms: &Terms) -> Self {
-        let (loss, waiting, waiting_bytes, silence) = Default::default();
+        let (loss, waiting, waiting_bytes, copied, silence) = Default::default();
         let (round_trip, owed) = (terms.round_trip, (terms.round_trip > LEAST_PATIENCE).into());
-        Self { loss, round_trip, owed, waiting, waiting_bytes, silence }
+        Self { loss, round_trip, owed, waiting, waiting_bytes, copied, silence }
     }
 
     /// Takes the bytes that QUIC has just found lost. It resends before it sends anything new.
@@ -79,38 +98,56 @@ impl Repeats {
                 let fit = (spare / 4.0 - self.waiting_bytes as f64) / 4.0 / batch.len() as f64;
                 (
                     batch.len(),
-                    ((4.0 * run).min(fit) as u32).clamp(self.resend_copies(), MOST),
+                    ((COPIES.0 * run).min(fit) as u32).clamp(self.resend_copies(), COPIES.1),
                     self.round_trip / 4,
                 )
             }
             _ if owed > 0 => (owed, self.resend_copies(), self.round_trip / 16),
             _ => return,
         };
-        let batch = Bytes::copy_from_slice(&batch[..len]);
-        for due in (1..=copies).map(|copy| now + spread * copy / copies) {
-            self.waiting
-                .insert(self.waiting.partition_point(|it| it.0 <= due), (due, batch.clone(), segment));
-            self.waiting_bytes += len;
-        }
+        let (batch, gap) = (Bytes::copy_from_slice(&batch[..len]), spread / copies);
+        self.waiting_bytes += len * copies as usize;
+        self.copied = (now, spread);
+        self.queue(Copies {
+            batch,
+            segment,
+            left: copies,
+            due: now + gap,
+            gap,
+            until: now + self.round_trip,
+        });
     }
 
-    /// Whether a copy is due. One that the link has had no room for is dropped. Later, it would pass for reordering, and teach
-    /// the neighbour to wait as long at every loss.
-    pub fn has_copy(&mut self, now: Time) -> bool {
-        while let Some((_, batch, _)) =
-            self.waiting.pop_front_if(|it| it.0 + self.round_trip / 8 + HOST_DELAY < now)
-        {
-            self.waiting_bytes -= batch.len();
+    /// How much of the round trip of a packet that was `sent` then may be the wait for a copy.
+    pub fn lateness(&self, sent: Time) -> Duration {
+        if sent <= self.copied.0 { self.copied.1 } else { Duration::ZERO }
+    }
+
+    /// Whether a copy is due. One that is not `marked` and that the link has had no room for is dropped. Later, it would pass for
+    /// reordering, and teach the neighbour to wait as long at every loss.
+    pub fn has_copy(&mut self, now: Time, marked: bool) -> bool {
+        let early = if marked { Duration::ZERO } else { self.round_trip * 5 / 8 };
+        while let Some(late) = self.waiting.pop_front_if(|it| it.until + HOST_DELAY < now + early) {
+            self.waiting_bytes -= late.batch.len() * late.left as usize;
         }
-        self.waiting.front().is_some_and(|it| it.0 <= now)
+        self.waiting.front().is_some_and(|it| it.due <= now)
     }
 
     /// Puts the next copy in `buffer`, and returns its segment size.
-    pub fn take_copy(&mut self, buffer: &mut Vec<u8>) -> Option<usize> {
-        let (_, batch, segment) = self.waiting.pop_front()?;
-        self.waiting_bytes -= batch.len();
-        buffer.extend_from_slice(&batch);
+    pub fn take_copy(&mut self, now: Time, marked: bool, buffer: &mut Vec<u8>) -> Option<usize> {
+        let copies = self.waiting.pop_front()?;
+        let segment = copies.segment;
+        self.waiting_bytes -= copies.batch.len();
+        buffer.extend_from_slice(&copies.batch);
+        buffer.chunks_mut(segment).filter(|_| marked).for_each(mark_copy);
+        self.queue(Copies { left: copies.left - 1, due: now + copies.gap, ..copies });
         Some(segment)
+    }
+
+    fn queue(&mut self, copies: Copies) {
+        if copies.left > 0 {
+            self.waiting.insert(self.waiting.partition_point(|it| it.due <= copies.due), copies);
+        }
     }
 
     /// Whether a ping should find out now what has been lost.
@@ -123,16 +160,19 @@ impl Repeats {
 
     /// When the next ping is due, or a copy that is not due already.
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        earliest([self.waiting.front().map(|it| it.0).filter(|&due| due > now), self.ping_at()])
+        earliest([self.waiting.front().map(|it| it.due).filter(|&due| due > now), self.ping_at()])
     }
 
     fn ping_at(&self) -> Option<Time> {
         let ((at, pings), round_trip) = (self.silence?, self.round_trip + HOST_DELAY);
-        Some(match (self.loss, pings) {
-            (Loss::Heavy(_), 1..MOST) => at + round_trip / 16,
-            (Loss::None, _) | (_, MOST..) => at + PATIENCE.max(4 * round_trip),
-            _ => at + 2 * round_trip,
-        })
+        let longest = PATIENCE.max(4 * round_trip);
+        Some(
+            at + match (self.loss, pings) {
+                (Loss::Heavy(_), 1..) => longest.min(round_trip / 16 * (1 << (pings / PINGS).min(16))),
+                (Loss::None, _) | (_, PINGS..) => longest,
+                _ => 2 * round_trip,
+            },
+        )
     }
 
     /// Four leave one in a thousand of what a path that loses a quarter has to resend.

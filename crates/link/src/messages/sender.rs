@@ -1,6 +1,6 @@
 //! The sending side of a session's messages: what QUIC is given next, and when it is polled.
 
-use std::time::Instant;
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use quinn_proto::Connection;
 use rankcast_wire::{Time, earliest, flow::Priority};
@@ -89,9 +89,11 @@ impl Sender {
                 Err(wake) => break wake,
             }
         };
-        let has_copy = self.repeats.has_copy(now);
+        let marked = gate.measures.load(Relaxed);
+        let has_copy = self.repeats.has_copy(now, marked);
         let idle = if has_copy { gate.scheduler().allowance(now, None).err() } else { None };
-        let copy = (has_copy && idle.is_none()).then(|| self.repeats.take_copy(buffer)).flatten();
+        let copy =
+            (has_copy && idle.is_none()).then(|| self.repeats.take_copy(now, marked, buffer)).flatten();
         copy.map(|segment| Batch { segment, priority: None, has_message: false, more_wait: false })
             .ok_or_else(|| earliest([wake, idle, self.repeats.deadline(now)]))
     }

@@ -68,10 +68,14 @@ impl<P> Sorter<P> {
         self.hold.time = self.hold.time.min(self.hold.limit);
     }
 
-    /// Takes a packet that came at `arrived`, and passes on all that are then in order.
-    pub(super) fn push(&mut self, arrived: Time, number: u64, packet: P, reader: &mut impl Reader<P>) {
+    /// Learns from when a packet `arrived` how long gaps are worth waiting for.
+    pub(super) fn time(&mut self, arrived: Time, number: u64) {
         let lateness = self.take_lateness(arrived, number);
         self.hold.count(arrived, lateness);
+    }
+
+    /// Takes a packet that came at `arrived`, and passes on all that are then in order.
+    pub(super) fn push(&mut self, arrived: Time, number: u64, packet: P, reader: &mut impl Reader<P>) {
         if number <= reader.next() {
             reader.take(packet);
         } else {
@@ -187,6 +191,7 @@ mod tests {
     fn the_hold_follows_how_late_packets_come() {
         let (mut sorter, mut taken) = holding(0);
         for at in 0..200 {
+            sorter.time(Time(at * 800), at ^ 1);
             sorter.push(Time(at * 800), at ^ 1, Some(at ^ 1), &mut taken);
         }
         assert!(sorter.hold() == Duration::from_micros(900) && taken.0[64..].is_sorted());
@@ -198,14 +203,14 @@ mod tests {
     fn copies_of_one_lost_packet_teach_no_hold() {
         let (mut sorter, mut taken) = holding(0);
         sorter.push(Time(0), 1, Some(1), &mut taken);
-        (1..=48).for_each(|copy| sorter.push(Time(copy * 1000), 0, Some(0), &mut taken));
+        (1..=48).for_each(|copy| sorter.time(Time(copy * 1000), 0));
         assert_eq!(sorter.hold(), Duration::ZERO);
     }
 
     #[test]
     fn the_hold_does_not_shrink_before_the_late_packets_of_a_burst_can_have_come() {
-        let (mut sorter, mut taken) = holding(80);
-        (0..8 * u64::from(SPELL)).for_each(|at| sorter.push(Time(at), at, Some(at), &mut taken));
+        let (mut sorter, _) = holding(80);
+        (0..8 * u64::from(SPELL)).for_each(|at| sorter.time(Time(at), at));
         assert_eq!(sorter.hold(), Duration::from_millis(80));
     }
 
@@ -214,7 +219,10 @@ mod tests {
         let (mut sorter, mut taken) = holding(1);
         (0..3 * MOST_HELD as u64).for_each(|forged| sorter.push(Time(0), forged / 2, None, &mut taken));
         assert!(sorter.held.len() <= MOST_HELD && sorter.arrivals.len() <= MOST_HELD);
-        (0..100).for_each(|number| sorter.push(Time(50_000), number, Some(number), &mut taken));
+        for number in 0..100 {
+            sorter.time(Time(50_000), number);
+            sorter.push(Time(50_000), number, Some(number), &mut taken);
+        }
         assert!(taken.0.into_iter().eq(0..100) && sorter.hold() <= Duration::from_millis(1));
     }
 }

@@ -290,3 +290,22 @@ fn a_starved_end_does_not_pass_for_a_slow_line() {
         }
     }
 }
+
+#[test]
+fn runs_of_loss_never_lower_the_rate() {
+    for (delay, burst) in [(8, 9), (8, 30), (660, 9), (660, 30)] {
+        let (mut pair, idle) = link(delay, |terms| (terms.capacity, terms.burst) = (Some(8_000_000), 60));
+        pair.ends.iter().for_each(|end| end.link.gate().set_sparse(true));
+        (pair.line, pair.loss, pair.burst) = ([Some(8_000_000); 2], [0.45; 2], Some(burst.into()));
+        for step in 0..600 {
+            // Answers come in clumps.
+            assert!(pair.send(0, LANE, Topic::Repair, vec![0; if step % 20 == 0 { 60_000 } else { 2_000 }]));
+            pair.run(ms(100));
+            let room = idle.room(pair.now, Priority::Backlog, 0);
+            assert!(
+                matches!(room, Room::Now(50_000..)),
+                "{delay} ms, runs of {burst}, step {step}: {room:?}"
+            );
+        }
+    }
+}
