@@ -2,6 +2,7 @@
 
 mod links;
 mod nodes;
+mod notation;
 mod rewrite;
 mod streams;
 mod table;
@@ -41,7 +42,7 @@ impl Inventory {
     }
 
     /// Gives `before` the tables' nodes and links, and keeps whatever they have no column for. A new node that is given
-    /// no key gets `new_key` of its name. A new stream declares `rate`, or else one that suits the links.
+    /// no key gets `new_key` of its name. A new stream whose rows give no rate declares `rate`, or else one that suits the links.
     pub fn import(
         &self,
         before: &Draft,
@@ -50,10 +51,10 @@ impl Inventory {
     ) -> Result<Imported, FileError> {
         let nodes = nodes::import(&self.nodes, before, new_key)?;
         let mut links = links::Links::import(&self.links, before, &nodes)?;
-        let mut streams = streams::import(before, &nodes)?;
+        let mut streams = streams::import(before, &nodes, nodes::notation(&self.nodes))?;
         let rate = rate.unwrap_or_else(|| streams::modest_rate(&links.listed, streams.len()));
         for (stream, _) in &mut streams {
-            if !before.streams.iter().any(|old| fold(&old.name) == fold(&stream.name)) {
+            if stream.rate == 0 {
                 stream.rate = rate;
             }
             links.complete(stream, &nodes);

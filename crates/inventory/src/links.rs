@@ -8,7 +8,7 @@ use rankcast_topology::{
     text::FileError,
 };
 
-use crate::{Columns, Listed, Row, Table, fold, streams::members, table::number};
+use crate::{Columns, Listed, Row, Table, fold, notation::Notation, streams::members};
 
 pub const COLUMNS: Columns =
     Columns { required: &["from", "to"], optional: &["capacity_mbit", "delay_ms", "loss", "metered"] };
@@ -31,6 +31,7 @@ impl<'a> Links<'a> {
             links.former.entry(pair(&link.ends[0], &link.ends[1])).or_default().push(link.clone());
         }
         let names = BTreeMap::from_iter(nodes.iter().map(|(node, _)| (fold(&node.name), &node.name)));
+        let notation = Notation::of(table, &["capacity_mbit", "delay_ms", "loss"]);
         for row in table.rows() {
             let end = |column| {
                 let name = row.required(column)?;
@@ -44,7 +45,7 @@ impl<'a> Links<'a> {
             }
             let first = links.listed.len();
             links.join(from, to, row);
-            update(&mut links.listed[first].0, row)?;
+            update(&mut links.listed[first].0, row, notation)?;
         }
         Ok(links)
     }
@@ -80,8 +81,8 @@ fn pair(from: &str, to: &str) -> Pair {
     pair
 }
 
-fn update(link: &mut Link, row: Row<'_>) -> Result<(), FileError> {
-    let usual = Link::new("", "");
+fn update(link: &mut Link, row: Row<'_>, notation: Notation) -> Result<(), FileError> {
+    let (usual, number) = (Link::new("", ""), |cell: &str| notation.number(cell));
     row.update("capacity_mbit", number, |mbit| {
         // A cell has no room for a capacity each way, so such a pair stays while the cell gives one of the two.
         if !link.capacity_mbit.zip(mbit).is_some_and(|(old, mbit)| old.each_way().contains(&mbit)) {
@@ -90,16 +91,20 @@ fn update(link: &mut Link, row: Row<'_>) -> Result<(), FileError> {
     })?;
     row.update("delay_ms", number, |delay| link.delay_ms = delay.unwrap_or(usual.delay_ms))?;
     row.update("metered", yes_or_no, |metered| link.metered = metered.unwrap_or(usual.metered))?;
-    row.update("loss", |cell| share(cell, row.heading("loss")), |loss| link.loss = loss.unwrap_or(usual.loss))
+    row.update(
+        "loss",
+        |cell| share(cell, row.heading("loss"), notation),
+        |loss| link.loss = loss.unwrap_or(usual.loss),
+    )
 }
 
 /// A sign after the number gives its unit, or else one in the heading does.
-fn share(cell: &str, heading: &str) -> Result<f64, &'static str> {
+fn share(cell: &str, heading: &str, notation: Notation) -> Result<f64, &'static str> {
     const UNITS: [(char, f64); 2] = [('%', 100.0), ('‰', 1000.0)];
     let own = UNITS.into_iter().find_map(|(sign, whole)| Some((cell.strip_suffix(sign)?.trim_end(), whole)));
     let headed = UNITS.into_iter().find_map(|(sign, whole)| heading.contains(sign).then_some((cell, whole)));
     let (digits, whole) = own.or(headed).unwrap_or((cell, 1.0));
-    Ok(number(digits)? / whole)
+    Ok(notation.number(digits)? / whole)
 }
 
 fn yes_or_no(cell: &str) -> Result<bool, &'static str> {

@@ -9,15 +9,28 @@ use rankcast_topology::{
 };
 use serde::de::value::{Error, StrDeserializer};
 
-use crate::{
-    Columns, Listed, Row, Table, fold,
-    table::{names, whole_number},
-};
+use crate::{Columns, Listed, Row, Table, fold, notation::Notation, table::names};
 
 pub const COLUMNS: Columns = Columns {
     required: &["name", "role"],
-    optional: &["address", "site", "groups", "stream", "key", "store_mb", "cores", "nic_mbit", "memory_mb"],
+    optional: &[
+        "address",
+        "site",
+        "groups",
+        "stream",
+        "key",
+        "store_mb",
+        "cores",
+        "nic_mbit",
+        "memory_mb",
+        "rate",
+        "batch_bytes",
+    ],
 };
+
+pub fn notation(table: &Table) -> Notation {
+    Notation::of(table, &["store_mb", "cores", "nic_mbit", "memory_mb", "rate", "batch_bytes"])
+}
 
 pub fn import<'a>(
     table: &'a Table,
@@ -26,6 +39,7 @@ pub fn import<'a>(
 ) -> Result<Listed<'a, Node>, FileError> {
     let known = BTreeMap::from_iter(before.nodes.iter().map(|node| (fold(&node.name), node)));
     let (mut nodes, mut rows, mut addresses) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let notation = notation(table);
     for row in table.rows() {
         let (name, role) = (row.required("name")?, role(row)?);
         check_name(name).map_err(|cause| row.error(cause))?;
@@ -37,7 +51,7 @@ pub fn import<'a>(
         let key = key.map_err(|cause| row.error(cause))?;
         let mut node = old.cloned().unwrap_or_else(|| Node::new(name, role, key, None));
         (node.role, node.key) = (role, key.to_string());
-        update(&mut node, row)?;
+        update(&mut node, row, notation)?;
         if let Some(address) = node.address
             && let Some(other) = addresses.insert(address, row.number)
         {
@@ -55,7 +69,8 @@ fn role(row: Row<'_>) -> Result<Role, FileError> {
     })
 }
 
-fn update(node: &mut Node, row: Row<'_>) -> Result<(), FileError> {
+fn update(node: &mut Node, row: Row<'_>, notation: Notation) -> Result<(), FileError> {
+    let whole_number = |cell: &str| notation.whole_number(cell);
     let address = |cell: &str| cell.parse().or(Err("must be an IP address and a port, as in 10.4.0.7:7400"));
     row.update("address", address, |address| node.address = address)?;
     row.update("site", |cell| Ok(cell.to_owned()), |site| node.site = site)?;

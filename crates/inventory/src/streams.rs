@@ -8,7 +8,7 @@ use rankcast_topology::{
     text::FileError,
 };
 
-use crate::{Listed, fold};
+use crate::{Listed, Row, fold, notation::Notation};
 
 /// The only stream of tables that name none.
 const UNNAMED: &str = "main";
@@ -19,8 +19,12 @@ const MOST_RATE: f64 = 100.0;
 /// What a usual batch takes on a link once it is coded, twice over, so that a receiver can catch up.
 const BATCH_MBIT: f64 = 1.25;
 
-/// The streams of these nodes. A new one has yet to be given its rate.
-pub fn import<'a>(before: &Draft, nodes: &Listed<'a, Node>) -> Result<Listed<'a, Stream>, FileError> {
+/// The streams of these nodes. A new one's rate is 0, unless the table gives it.
+pub fn import<'a>(
+    before: &Draft,
+    nodes: &Listed<'a, Node>,
+    notation: Notation,
+) -> Result<Listed<'a, Stream>, FileError> {
     let serving = || nodes.iter().filter(|(node, _)| matches!(node.role, Role::Source | Role::Keeper));
     let mut named = BTreeSet::from_iter(serving().filter_map(|(_, row)| row.filled("stream")).map(fold));
     if named.is_empty() {
@@ -52,8 +56,30 @@ pub fn import<'a>(before: &Draft, nodes: &Listed<'a, Node>) -> Result<Listed<'a,
         if let Some(old) = before.streams.iter().find(|old| fold(&old.name) == fold(&stream.name)) {
             *stream = with_members(old, stream);
         }
+        let is_member = |node: &Node| members(stream).any(|it| fold(it) == fold(&node.name));
+        let rows = Vec::from_iter(serving().filter(|(node, _)| is_member(node)).map(|(_, row)| *row));
+        stream.rate = agreed(&rows, "rate", notation)?.unwrap_or(stream.rate);
+        stream.batch_bytes = agreed(&rows, "batch_bytes", notation)?.unwrap_or(stream.batch_bytes);
     }
     Ok(streams)
+}
+
+/// The one number that a stream's rows have in a column.
+fn agreed(rows: &[Row<'_>], column: &str, notation: Notation) -> Result<Option<u32>, FileError> {
+    let mut first = None;
+    for row in rows {
+        let read = |cell: &str| {
+            notation.whole_number(cell).and_then(|it| (it > 0).then_some(it).ok_or("must be above 0"))
+        };
+        let mut own = None;
+        row.update(column, read, |it| own = it)?;
+        let Some(own) = own else { continue };
+        let &mut (value, at) = first.get_or_insert((own, row.number));
+        if own != value {
+            return Err(row.error(format!("its `{column}` is {own}, but row {at} gives its stream {value}")));
+        }
+    }
+    Ok(first.map(|(value, _)| value))
 }
 
 /// Members keep their places, so that sorting a table makes no standby the first source, and no spare a keeper.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use csv::StringRecord;
 use rankcast_topology::text::{FileError, Text};
+use unicode_normalization::UnicodeNormalization;
 
 const SEPARATORS: [u8; 3] = *b",;\t";
 /// A title and notes take fewer rows than this.
@@ -23,6 +24,7 @@ pub struct Table {
     pub file: String,
     /// The headings that match no column.
     pub unread: Vec<String>,
+    pub(crate) separator: u8,
     places: Vec<(&'static str, usize)>,
     header: StringRecord,
     rows: Vec<(usize, StringRecord)>,
@@ -40,6 +42,8 @@ pub struct Row<'a> {
 impl Table {
     /// The header is the first row that has the required columns under one of the separators.
     pub fn parse(text: &Text, columns: &Columns) -> Result<Self, FileError> {
+        // Some systems save an accent apart from its letter.
+        let text = Text { file: text.file.clone(), text: text.text.nfc().collect() };
         let fail = |line, cause| FileError { file: text.file.clone(), line, cause };
         let lacking = |row: &StringRecord| {
             Vec::from_iter(
@@ -93,7 +97,7 @@ impl Table {
         if rows.is_empty() {
             return Err(fail(Some(at), "no row follows the header".into()));
         }
-        Ok(Self { file: text.file.clone(), unread, places, header, rows })
+        Ok(Self { file: text.file.clone(), unread, separator, places, header, rows })
     }
 
     /// Its rows, of which it has at least one.
@@ -146,25 +150,6 @@ impl<'a> Row<'a> {
         }
         Ok(())
     }
-}
-
-/// A number with a decimal point or comma.
-pub(crate) fn number(cell: &str) -> Result<f64, &'static str> {
-    let plain = cell.replace(',', ".");
-    let value = plain.parse().ok().filter(|value: &f64| value.is_finite());
-    let value = value.ok_or("is not a number. Write it with no unit, and no mark between thousands")?;
-    match plain.split_once('.') {
-        Some((_, decimals)) if decimals.len() == 3 && (1.0..1000.0).contains(&value) => Err(
-            "may have decimals or thousands. Write it with no mark between thousands, or with one decimal more",
-        ),
-        _ => Ok(value),
-    }
-}
-
-/// A [`number`] such as `1200`, or `1200.0` as exports write it.
-pub(crate) fn whole_number(cell: &str) -> Result<u32, &'static str> {
-    let value = number(cell)?;
-    Some(value as u32).filter(|&whole| f64::from(whole) == value).ok_or("is not a whole number")
 }
 
 /// The names in a cell.

@@ -81,6 +81,54 @@ fn a_mistake_names_its_file_its_row_and_its_cause() {
 }
 
 #[test]
+fn three_digits_after_a_mark_are_read_as_the_rest_of_the_file_shows() {
+    for (separator, capacity, delay, expected) in [
+        (",", "34.368", "2", Some(34.368)),
+        (",", "\"10,000\"", "2", Some(10_000.0)),
+        (";", "34,368", "1,5", Some(34.368)),
+        (";", "34.368", "1.5", Some(34.368)),
+        (";", "10.000", "0,125", Some(10_000.0)),
+        (";", "34.368", "2", None),
+        ("\t", "34,368", "2.048", None),
+    ] {
+        let rows =
+            [["from", "to", "capacity_mbit", "delay_ms"], ["s", "r", capacity, delay], ["x", "r", "10", "1"]];
+        let read = import(NODES, &rows.map(|row| row.join(separator)).join("\n"));
+        assert_eq!(
+            read.ok().and_then(|it| it.links[0].capacity_mbit),
+            expected.map(Capacity::Both),
+            "{capacity}"
+        );
+    }
+}
+
+#[test]
+fn an_accent_may_be_saved_apart_from_its_letter() {
+    let (apart, joined) = ("Su\u{308}d,", "S\u{fc}d,");
+    let draft = import(&NODES.replace("x,", apart), &LINKS.replace("x,", joined)).unwrap();
+    assert_eq!(draft.nodes[6].name, "S\u{fc}d");
+}
+
+#[test]
+fn any_of_a_streams_rows_may_give_its_rate_and_size_if_they_agree() {
+    let nodes = |first, second| {
+        let table = NODES.replacen("stream", "stream,Rate,Batch bytes", 1);
+        table.replacen("north\n", &format!("north,{first}\n"), 1).replacen(
+            "north\n",
+            &format!("north,{second}\n"),
+            1,
+        )
+    };
+    let draft = import(&nodes("200,", "200,40"), LINKS).unwrap();
+    assert_eq!((draft.streams[0].rate, draft.streams[0].batch_bytes), (200, 40));
+    let stream = &import_over(&draft, &nodes("50,", ","), LINKS).unwrap().streams[0];
+    assert_eq!((stream.rate, stream.batch_bytes), (50, 40));
+    let error = |first, second| import(&nodes(first, second), LINKS).unwrap_err();
+    assert_eq!(error("200,", "20,"), "nodes:3: its `rate` is 20, but row 2 gives its stream 200");
+    assert_eq!(error("0,", ","), "nodes:2: its `rate`, \"0\", must be above 0");
+}
+
+#[test]
 fn an_import_changes_only_what_the_tables_say_anew() {
     let mut before = import(NODES, LINKS).unwrap();
     (before.t, before.streams[0].rate, before.nodes[6].store_mb) = (3, 5, Some(20));
