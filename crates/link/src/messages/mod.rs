@@ -12,6 +12,7 @@ mod repeats;
 mod sender;
 mod soft;
 mod sorter;
+mod stalls;
 mod tls;
 mod transport;
 mod window;

@@ -3,12 +3,15 @@
 //! Where the link's rate is right, this never binds. But a path may have a deep queue before a line that is too fast to time,
 //! or that others share, and a neighbour may be short of time. Neither loses anything until the feed is seconds late. So the
 //! window shrinks when the least round trip of a round shows a queue (F4), as in LEDBAT. Loss is for the link's rate to judge.
+//!
+//! A line or a neighbour that stands still for a moment lengthens round trips too, and sending less would not shorten them.
+//! So it allows for [`Stalls`].
 
 use std::time::Duration;
 
 use rankcast_wire::Time;
 
-use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD};
+use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD, stalls::Stalls};
 use crate::{
     Terms,
     flow::{Bucket, Report},
@@ -82,6 +85,7 @@ pub(crate) struct Window {
     base: Option<Duration>,
     /// What jitter adds to that while next to nothing is in flight. Under load, each packet waits for the slowest before it.
     jitter: Duration,
+    stalls: Stalls,
     smoothed: Duration,
     round: Round,
     /// When it was last filled, and the highest rate that a feed has been sent at.
@@ -107,6 +111,7 @@ impl Window {
             uncut: 0.0,
             base: None,
             jitter: Duration::ZERO,
+            stalls: Stalls::default(),
             smoothed: Duration::ZERO,
             round: Round::default(),
             filled: Time(0),
@@ -170,6 +175,7 @@ impl Window {
     pub fn update(&mut self, now: Time, sample: Option<Sample>, path: Conditions) {
         if let Some(Sample { sent, last, least, packets }) = sample {
             self.base = Some(self.base.map_or(least, |base| base.min(least)));
+            self.stalls.note(sent + last, least, self.base());
             let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
             self.round.acked += packets as f64 * self.packet;
             self.smoothed = (7 * self.smoothed + last) / 8;
@@ -194,7 +200,7 @@ impl Window {
         }
         // More would overflow the neighbour's sorter, which then gives up packets that are only late. Few wait the whole hold.
         let sorted = 1.15 * MOST_HELD as f64 * self.packet / path.far.hold.as_secs_f64();
-        let most = ((2.0 * path.rate).min(UNLIMITED) * longest.as_secs_f64())
+        let most = ((2.0 * path.rate).min(UNLIMITED) * (longest + self.stalls.longest).as_secs_f64())
             .min(sorted * (usual + path.far.hold).max(HOST_DELAY).as_secs_f64())
             .min(self.most_unacked(path) as f64);
         self.most_feed = self.most_feed.max(path.feed_rate.min(path.rate));
@@ -278,7 +284,8 @@ impl Window {
     /// A round trip with no queue, and the queue that messages may add.
     fn allowed(&self, path: Conditions) -> (Duration, Duration) {
         // The least of a few samples still has the jitter of the way back, which this end's hold measures.
-        let empty = self.base() + path.far.wait() + path.near.hold.max(2 * self.jitter);
+        let empty =
+            self.base() + path.far.wait() + path.near.hold.max(2 * self.jitter).max(self.stalls.longest);
         // Each packet waits for its own bits to be sent, and perhaps for another's.
         let own =
             2.0 * self.packet * (self.base().as_secs_f64() / self.size.max(self.packet)).max(1.0 / path.rate);
