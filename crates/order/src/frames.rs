@@ -29,6 +29,7 @@ const MAX_HELD_BYTES: usize = 4 << 20;
 pub struct Cut {
     max_frame: usize,
     loss_permille: u16,
+    is_lean: bool,
 }
 
 impl Cut {
@@ -37,6 +38,7 @@ impl Cut {
         Self {
             max_frame: link.max_frame(),
             loss_permille: Loss::independent(link.loss.max(LEAST_LOSS)).permille,
+            is_lean: false,
         }
     }
 
@@ -46,11 +48,27 @@ impl Cut {
         Self { loss_permille: self.loss_permille.max(Loss::independent(measured).permille), ..self }
     }
 
+    /// The same with the spares that bring the most batches a second, if `is_lean`. About one answer in a hundred is then
+    /// lost and sent again, which only a backlog has time for.
+    pub(crate) fn lean(self, is_lean: bool) -> Self {
+        Self { is_lean, ..self }
+    }
+
+    fn spares(self, data: usize) -> usize {
+        if !self.is_lean {
+            return Loss { permille: self.loss_permille, burst: 1 }.spares(data);
+        }
+        // The mean and two standard deviations of the losses before so many have arrived.
+        let loss = (f32::from(self.loss_permille) / 1000.0).min(MOST_LOSS);
+        let lost = data as f32 * loss;
+        ((lost + 2.0 * lost.sqrt()) / (1.0 - loss)).ceil() as usize
+    }
+
     /// The frames of an encoded [`crate::message::RepairMessage`], which may be in several parts.
     pub fn frames(self, serial: u32, message: &[Bytes]) -> Vec<Bytes> {
         let mut label = [REPAIR_FRAME; LABEL_BYTES];
         label[1..].copy_from_slice(&serial.to_le_bytes());
-        rankcast_pieces::cut(&label, message, self.max_frame, Loss { permille: self.loss_permille, burst: 1 })
+        rankcast_pieces::cut_with(&label, message, self.max_frame, |data| self.spares(data))
     }
 }
 
@@ -118,7 +136,7 @@ impl Joiner {
 mod tests {
     use super::*;
 
-    const CUT: Cut = Cut { max_frame: 1450, loss_permille: 10 };
+    const CUT: Cut = Cut { max_frame: 1450, loss_permille: 10, is_lean: false };
 
     #[test]
     fn a_message_is_passed_on_once_whatever_is_lost_within_its_spares() {
@@ -129,6 +147,24 @@ mod tests {
         let twice = frames.iter().chain(&frames);
         let joined: Vec<_> = twice.filter_map(|frame| joiner.add(frame.clone()).unwrap()).collect();
         assert_eq!((joined, joiner.held_bytes), (vec![Joined { serial: 7, bytes: message }], 0));
+    }
+
+    #[test]
+    fn lean_spares_bring_nearly_as_many_answers_a_second_as_any_number_would() {
+        for (data, loss_permille) in [(3, 100), (14, 100), (34, 10), (34, 400), (128, 50)] {
+            let loss = f64::from(loss_permille) / 1000.0;
+            // The chance that an answer gets through, for each frame that it takes.
+            let worth = |spares: usize| {
+                let exactly = (1..=spares).scan(1.0, |it, lost| {
+                    *it *= loss * (data + lost - 1) as f64 / lost as f64;
+                    Some(*it)
+                });
+                (1.0 - loss).powi(data as i32) * (1.0 + exactly.sum::<f64>()) / (data + spares) as f64
+            };
+            let cut = Cut { loss_permille, ..CUT };
+            let (lean, best) = (cut.lean(true).spares(data), (0..100).map(worth).fold(0.0, f64::max));
+            assert!(lean < cut.spares(data) && worth(lean) > 0.8 * best, "{data} at {loss}");
+        }
     }
 
     #[test]

@@ -112,6 +112,16 @@ impl Layout {
 
 /// Cuts a message, which is not empty and is `parts` end to end, for links that carry `max_frame` bytes and lose `loss`.
 pub fn cut(label: &[u8], parts: &[Bytes], max_frame: usize, loss: Loss) -> Vec<Bytes> {
+    cut_with(label, parts, max_frame, |data| loss.spares(data))
+}
+
+/// The same, with so many `spares` for a block of so many pieces.
+pub fn cut_with(
+    label: &[u8],
+    parts: &[Bytes],
+    max_frame: usize,
+    spares: impl Fn(usize) -> usize,
+) -> Vec<Bytes> {
     let len: usize = parts.iter().map(Bytes::len).sum();
     let head_bytes = label.len() + HEAD_BYTES;
     let layout = Layout { len, piece: len.div_ceil(len.div_ceil(max_frame - head_bytes)) };
@@ -120,7 +130,7 @@ pub fn cut(label: &[u8], parts: &[Bytes], max_frame: usize, loss: Loss) -> Vec<B
     let (mut pieces, mut parity) = (Vec::new(), Vec::new());
     for block in 0..layout.blocks() {
         let data = layout.data(block);
-        let spares = loss.spares(data);
+        let spares = spares(data);
         let put_head = |chunk: usize, to: &mut Vec<u8>| {
             to.put_slice(label);
             to.put_u32_le(len as u32);

@@ -266,7 +266,9 @@ impl Downlink {
                 (framed, true)
             }
         };
-        let cut = framed.then(|| self.cut(peer, out));
+        // A child that asks by key takes a second to miss an answer.
+        let is_lean = is_numbered && priority == Priority::Backlog;
+        let cut = framed.then(|| self.cut(peer, out).lean(is_lean));
         Some(Form { coded: self.coded, cut, priority, is_numbered })
     }
 
