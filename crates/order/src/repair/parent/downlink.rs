@@ -248,8 +248,9 @@ impl Downlink {
             Dialect::Keys(keys) => (keys.framed, false),
             &Dialect::Cursor { busy } => {
                 // Messages cost more time than most frames that are lost do.
-                // But spares take room, and a link that barely carries the stream needs few messages.
-                let is_tight = out.path(self.link).rate.is_some_and(|rate| rate < 2 * stream_bytes(routes));
+                // But spares take room, which is what a backlog lacks on a link that cannot carry it at top speed.
+                let is_tight =
+                    out.path(self.link).rate.is_some_and(|rate| rate < CATCH_UP * routes.load as u64);
                 let busy = (busy || pass.is_busy) && (!is_tight || out.is_overloaded());
                 let is_in_vain = self.unacked.failing_since.is_some_and(|since| now >= since + 3 * ASK_LIFE);
                 if is_in_vain || !busy && self.unacked.loss > 0.5 {
