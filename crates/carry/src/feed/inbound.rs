@@ -65,6 +65,8 @@ pub struct Inbound {
     reached: Seq,
     /// No detour is given up before this time.
     held_until: Time,
+    /// Whether the usual feeds have offered all of a flight, until the caller takes that.
+    pub has_offered: bool,
 }
 
 impl Inbound {
@@ -183,6 +185,7 @@ impl Inbound {
 
     /// The same for a usual feed, and a flight of these batches.
     pub fn fed_as_usual(&mut self, link: LinkId, seqs: Range<Seq>, is_covered: bool, out: &mut Outbox) {
+        self.has_offered |= is_covered;
         let spared = if self.has(seqs.end) { seqs.end } else { 0 };
         self.race(link, seqs, spared, is_covered, out);
     }

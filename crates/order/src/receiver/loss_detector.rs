@@ -22,8 +22,10 @@ const LONGEST_TRAIL: Duration = Duration::from_secs(2);
 enum Feed {
     #[default]
     Running,
-    /// It has stopped with no word, or has been resumed and has yet to bring a batch.
+    /// It has stopped with no word.
     Silent,
+    /// Its parents have said that it goes on, and its first flight has yet to come.
+    Resumed,
     /// Its parents have said that nothing more comes.
     Ended,
 }
@@ -102,7 +104,7 @@ impl LossDetector {
         if live {
             self.overtaken.arrived(seqs.start, WIDEST, now);
             self.announced.arrived(seqs.start, LONGEST_TRAIL, now);
-            self.feed = if self.feed == Feed::Silent { Feed::Running } else { self.feed };
+            self.feed = if self.feed == Feed::Ended { Feed::Ended } else { Feed::Running };
         }
         if seqs.start > self.front.max(1) {
             self.overtaken.push(self.front..seqs.start, self.lost, now);
@@ -118,9 +120,15 @@ impl LossDetector {
     pub fn set_fed(&mut self, is_fed: bool) {
         self.feed = match self.feed {
             _ if !is_fed => Feed::Ended,
-            Feed::Ended => Feed::Silent,
+            Feed::Ended => Feed::Resumed,
             feed => feed,
         };
+    }
+
+    /// The usual feeds have offered all of a flight, which may have come by repair already. A feed that has been resumed takes
+    /// over from there. If it had to win a race first, it might never: repair goes ahead of it on their link.
+    pub fn offered(&mut self) {
+        self.feed = if self.feed == Feed::Resumed { Feed::Running } else { self.feed };
     }
 
     /// Whether the next batches will come only by repair.
