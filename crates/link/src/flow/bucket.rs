@@ -6,8 +6,6 @@ use rankcast_wire::Time;
 
 /// Room that nothing wanted is kept this long.
 pub(super) const BURST: Duration = Duration::from_millis(4);
-/// Room that something waited for is kept this long, or a full link would never make up for a late timer.
-const LATE: Duration = Duration::from_millis(25);
 /// A sender may run this far ahead, so that a fast link sends batches, and not single datagrams.
 pub(super) const AHEAD: Duration = Duration::from_micros(500);
 
@@ -17,13 +15,15 @@ pub(crate) struct Bucket {
     /// In microseconds.
     free_at: f64,
     kept: Duration,
+    /// Room that something waited for is kept this long, or a full link would never make up for a late timer.
+    late: Duration,
     /// The most bytes that are kept.
     depth: f64,
 }
 
 impl Bucket {
-    pub fn new(rate: f64, depth: f64) -> Self {
-        Self { rate, free_at: 0.0, kept: BURST, depth }
+    pub fn new(rate: f64, depth: f64, late: Duration) -> Self {
+        Self { rate, free_at: 0.0, kept: BURST, late, depth }
     }
 
     pub fn rate(&self) -> f64 {
@@ -57,7 +57,7 @@ impl Bucket {
     /// Takes so many bytes, behind which `more_wait` or none do.
     pub fn spend(&mut self, now: Time, bytes: usize, more_wait: bool) {
         self.free_at = self.start(now) + 1e6 * bytes as f64 / self.rate;
-        self.kept = if more_wait { LATE } else { BURST };
+        self.kept = if more_wait { self.late } else { BURST };
     }
 
     fn start(&self, now: Time) -> f64 {

@@ -8,7 +8,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::SEAL_BYTES;
-use rankcast_wire::{Lane, Time, flow::Priority};
+use rankcast_wire::{
+    Lane, Time,
+    flow::{HOLD, Priority},
+};
 
 use super::{
     bucket::{AHEAD, BURST, Bucket},
@@ -55,7 +58,7 @@ impl Scheduler {
     pub fn new(declared: f64, headers: usize) -> Self {
         let (queues, finished, clock, probe, sent, shed) = Default::default();
         Self {
-            bucket: Bucket::new(declared, f64::INFINITY),
+            bucket: Bucket::new(declared, f64::INFINITY, HOLD),
             declared,
             headers,
             queues,

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::Time;
+use rankcast_wire::{Time, flow::HOLD};
 
 use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD, stalls::Stalls};
 use crate::{
@@ -119,7 +119,7 @@ impl Window {
             flight: 0,
             is_backlogged: false,
             burst: 0,
-            pace: Bucket::new(UNLIMITED, MOST_BURST as f64),
+            pace: Bucket::new(UNLIMITED, MOST_BURST as f64, HOLD / 2),
         }
     }
 
@@ -175,7 +175,9 @@ impl Window {
     pub fn update(&mut self, now: Time, sample: Option<Sample>, path: Conditions) {
         if let Some(Sample { sent, last, least, packets }) = sample {
             self.base = Some(self.base.map_or(least, |base| base.min(least)));
-            self.stalls.note(sent + last, least, self.base());
+            if self.is_backlogged {
+                self.stalls.note(sent + last, least, self.base());
+            }
             let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
             self.round.acked += packets as f64 * self.packet;
             self.smoothed = (7 * self.smoothed + last) / 8;
