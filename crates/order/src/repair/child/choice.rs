@@ -339,6 +339,10 @@ impl<'a> Pass<'a> {
             if uplink.is_stuck(oldest, now) {
                 uplink.statement.repeat(wait, now);
             }
+            // Its own queue is no link's fault. A race would add to that, and give one stream two links' share of its time.
+            if out.is_overloaded() && uplink.has_answered(ASK_LIFE, now) && !uplink.has_passed(oldest) {
+                continue;
+            }
             let stuck_since = uplink.stuck_since(oldest);
             // A race between two queues that both move would only send batches twice.
             let is_quicker = |&way: &usize| {

@@ -245,7 +245,7 @@ impl Uplink {
     }
 
     /// Whether it has answered an ask that a parent serves after this one.
-    fn has_passed(&self, (seq, ask): (Seq, Ask)) -> bool {
+    pub fn has_passed(&self, (seq, ask): (Seq, Ask)) -> bool {
         let (since, answered) = self.answered_up_to[usize::from(ask.is_current)];
         ask.since < since && seq < answered
     }
