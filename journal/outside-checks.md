@@ -47,7 +47,7 @@ No run delivered wrong bytes, gave a number two contents, skipped in silence, sh
 
 ### The breaches
 
-**Starved hosts lose batches on the chain, and so does 0.6.0.** A receiver was away for 19 s, back for 25 s, and away for 21 s. It fetched about 15 batches a second, where its links had room for about 55, and its oldest expired, with a notice.
+**Starved hosts lose batches on the chain, and so does 0.6.0.** This was [traced later](flow-stalls.md). A receiver was away for 19 s, back for 25 s, and away for 21 s. It fetched about 15 batches a second, where its links had room for about 55, and its oldest expired, with a notice.
 We ran that seed three more times on f9f7dfe1, each beside a mesh of 0.6.0 on the same cores. "Kept waiting" is the share of a second for which the worst thread was ready and had no core, as the median over the run.
 
 | readers | kept waiting, new; 0.6.0 | lost, new | lost, 0.6.0 |

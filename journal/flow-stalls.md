@@ -1,0 +1,75 @@
+# Catching up while hosts and lines stand still
+
+This follows [one flow control](flow-control.md). Figures are of `rankcast lab sim` unless they say *real*.
+
+## The problem
+
+[A check from outside](outside-checks.md#toward-070) lost batches on a chain of three links at three times the streams' bytes, two of which lose 8%. A receiver was away for 19 s, back for 25 s,
+and cut off for 21 s more, and batches were kept for 35 s. That happened only on a starved host, and never in the simulator.
+
+The simulator had no way to starve a host so. Its `cpu_share` slows work evenly, and its jitter reorders datagrams. A full machine does neither: a process *stands still*, and then does all that has piled up.
+So real processes were stopped and continued by signals, each on its own: stopped for up to 60 ms, and then running for up to 20 ms. That lost batches in every run, with a processor to spare:
+
+| real, stalls of up to 60 ms | lost |
+| --- | --- |
+| 0.6.0, nodes and lines | 779 |
+| 6fe581c7, nodes and lines | 258, 176 |
+| 6fe581c7, nodes alone | 124 |
+
+Links and nodes in the lab then gained `stall_ms`, and the simulator lost batches too.
+
+## Four causes
+
+The lines carry 1,400 kB/s, and the streams bring about 450.
+
+1. **Spares took 43% of the line.** A node whose timers are late sends repairs as frames, which take less of its time than messages. Their spares were made for one failure in 100,000, so 650 kB/s of batches took 1,150.
+   But the line held the backlog up, and not the processor. A link that cannot carry four times the node's streams now gets messages, unless the parent is really overloaded. Where frames are used, a backlog's have spares for the mean loss and two standard deviations.
+2. **The window of messages took a stall for a queue.** It fell to 12 kB on a line of 60 ms, and stayed there. That is why 0.6.0, which sent messages, lost the most. The window now allows for what stalls have lately added to a round trip.
+3. **Trials of loss lowered the rate** to 272 kB/s, on a line that lost only what it declared. [The link's rate](flow-link-rate.md) has that mend.
+4. **A sender that woke late could make up for only 25 ms,** though a link holds 50 ms of repair. It can now make up for all of that.
+
+## Each change by itself
+
+The chain is `scenarios/stalled-chain-of-narrow-lossy-links.toml`, with nodes' stalls of up to 60 or 120 ms. Cells have the slowest batch in seconds for seeds 1 to 4, and then what all four lost. With no stalls the slowest takes 22.6 s.
+Trials of loss are off in the first four rows, as they hid the rest.
+
+| build | 60 ms | 120 ms |
+| --- | --- | --- |
+| before | 35, 32, 35, 31 | 38, 38, 40, 39; lost 257 |
+| lean spares alone | 29, 26, 29, 24 | 36, 35, 36, 37 |
+| messages on narrow links alone | 24, 25, 24, 25 | 39, 38, 39, 40; **lost 428** |
+| both, and the first rule for stalls | 25, 24, 25, 24 | 34, 32, 36, 35 |
+| the same with the old trials | 37, 30, 39, 24; lost 206 | 39, 40, 40, 38; lost 1,077 |
+| the last rule for stalls, and the new trials | | 33, 35, 35, 38; lost 12 |
+| and 50 ms made up | | 34, 34, 33, 30 |
+
+The window alone is in `catch-up-over-a-link-that-stalls`. Before, the receiver was 4.5 to 10 s behind at the end in six seeds, and it is now at most 0.15 s behind.
+
+Real, with stalls of 60 ms in nodes and lines, one run each: all but the window lost 869, and all but the messages lost 29. With everything, two runs lost 0 and 4.
+With stalls of 100 ms one run lost 206. There a node runs for a quarter of the time, and half of its stalls outlast what it may make up.
+
+## Telling a stall from a queue
+
+Acknowledgements keep coming through a queue, and cease in a stall. Three rules were built on that.
+
+| rule | result |
+| --- | --- |
+| Allow for the longest recent silence in which an acknowledgement was overdue | It held the real chain, and broke six tests of the link. With little in flight, a longer path and a standing queue are silent too, and so is a burst of frames at a bottleneck |
+| The same, if a prompter acknowledgement follows within 250 ms | The tests passed, and the real chain lost 488. A round trip meets up to four stalls, which add up, and on a long path the next acknowledgement comes later than that |
+| **Allow for the whole swing** from the late acknowledgement that ended a silence of 16 ms to a prompter one | Both hold. A standing queue has no swing |
+
+Not built: a floor from the best recent rate of delivery, as in BBR. That window covers only the least round trip, which was 43% of the usual one here, so the best rate would fall each time that it was measured.
+
+## Wrong guesses
+
+- That the starved emulator had taken the room. Stalls of the nodes alone lose batches.
+- That messages alone would do, as they are smaller. They met the window and the trials, and lost more than frames had.
+- That `starved-receivers-of-full-flights-leave-the-feed` had got worse when its seed began to fail. Its slowest batch varies from 1.7 to 5 s by chance: over 24 seeds the mean is 3.07 s before and 2.96 s after, and 4 and 2 seeds fail.
+  Two mends were tried for it. Lean spares for a current reader that lacks much gave 3.25 s and 2 failures. No race between uplinks while the node itself is overloaded gave 3.07 s and 1 failure, and was kept, as such a race can only add work.
+  **Neither moves the mean,** so that its own seed passes again is luck. The spread comes from one of six streams falling further behind than the others, which is not traced.
+
+## The return to a feed
+
+A receiver off the feed keeps a cursor ahead of the head. It used to keep that until the resumed feed brought a batch *first*. But repair goes ahead of the feed on their link, so on a nearly full link the feed lost every race for 0.8 s,
+queued, and was shed. Now the first flight that the usual feeds offer in full ends the cursor, needed or not. That is the agreed number, and it takes no new word.
+The slowest batch of `reader-returns-beside-a-current-one` fell from 406 to 773 ms in four seeds to 187 to 242 in twelve.
