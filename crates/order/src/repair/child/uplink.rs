@@ -190,7 +190,12 @@ impl Uplink {
 
     /// It was the first to answer, and may have been asked for that number.
     pub fn answer(&mut self, asked: Option<(Seq, Ask)>, now: Time) {
-        if let Some((seq, Ask { since, is_current, .. })) = asked {
+        if let Some((seq, Ask { since, is_current, refusals, .. })) = asked {
+            // It has a way again. What it refused meanwhile is the oldest, and would have only the window while later holes pour in.
+            if refusals > 0 {
+                let stands = |(_, ask): &(_, Ask)| !matches!(ask.stand, Stand::Refused(_));
+                self.asks = std::mem::take(&mut self.asks).into_iter().filter(stands).collect();
+            }
             let free = self.answers.back().map_or(since, |&answered| answered.max(since));
             if now > free {
                 // An outage further up ends with answers in a rush, and says nothing of how long the next will take.
@@ -277,4 +282,32 @@ impl Uplink {
 
     /// The most that a race which it may only have been cut off from counts against it.
     pub const MOST_BEATEN: Duration = BACKLOG.saturating_mul(2);
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_links_refusals_are_forgotten_once_it_answers_one_of_them_and_not_for_other_answers() {
+        let (least, distance) = Default::default();
+        let mut uplink = Uplink::new(Route {
+            link: LinkId(0),
+            node: NodeId(0),
+            near: true,
+            distance,
+            least,
+            narrow: false,
+        });
+        let ask =
+            Ask { since: Time(0), payer: Owner::Node, is_current: false, refusals: 0, stand: Stand::Open };
+        uplink.asks.insert(0..100, ask);
+        uplink.refuse(0..90, Time(0));
+        uplink.answer(Some((100, ask)), Time(1));
+        assert_eq!(uplink.asks.gaps(&(0..100)).next(), None);
+        uplink.answer(Some((0, Ask { refusals: 1, ..ask })), Time(2));
+        assert_eq!(uplink.asks.gaps(&(0..100)).next(), Some(0..90));
+    }
 }
