@@ -19,6 +19,9 @@ We did not get the simulator to show it. In six runs at 0.2 to 0.5% of a core, w
 **Fix.** A datagram that fails its seal is damage only if it stands for one that is missing. Either it claims the number of a known gap, or the next good datagram leaves a gap, and then no more count than that gap is long.
 Datagrams of another session leave no gap, however many and however late they are. Nor do forgeries. The allowance of 64 is gone.
 
-**Cost.** Damage in a slot counts only once something opens there. A link that damages every large datagram shows by its padded pulses, which fail between small ones that open.
+A second reader found the hole in that: where every frame fails, nothing opens and no gap shows. Such a link also damages the padded pulses, between small ones that open.
+So once any slot of a session has shown damage, a run of 16 failed seals counts in every slot.
 
-**Tests.** `no_number_of_an_earlier_sessions_datagrams_is_damage_and_one_of_this_session_is`, and the window's `a_failed_seal_is_damage_only_if_it_stands_for_a_missing_datagram`.
+**Cost.** A link that damages every long datagram shows at its next padded pulse, which can take 5 s. It showed at once before.
+
+**Tests.** `no_number_of_an_earlier_sessions_datagrams_is_damage_and_one_of_this_session_is`, `damage_shows_though_no_frame_ever_opens`, and the window's `a_failed_seal_is_damage_only_if_it_stands_for_a_missing_datagram`.

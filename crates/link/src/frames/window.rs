@@ -11,6 +11,8 @@ use rankcast_wire::{LinkHealth, Time};
 const SPAN: u64 = 4096;
 /// A gap counts as loss once it has stood this long, so that reordering does not.
 const SETTLE: Duration = Duration::from_millis(100);
+/// So many failed seals in a row are no chance.
+const LONG_RUN: u64 = 16;
 
 pub(crate) struct Window {
     /// A ring of one bit for each of the `SPAN` numbers below `end`.
@@ -56,6 +58,13 @@ impl Window {
         match claimed.filter(|&number| number < self.end) {
             Some(overtaken) if overtaken >= self.judged && !self.has(overtaken) => health.damaged += 1,
             _ => self.failed += 1,
+        }
+    }
+
+    /// Counts a long run of failed seals as damage, without waiting for its gap.
+    pub(super) fn count_run_of_failures(&mut self, health: &mut LinkHealth) {
+        if self.failed >= LONG_RUN {
+            health.damaged += std::mem::take(&mut self.failed);
         }
     }
 

@@ -65,6 +65,18 @@ fn health_measures_loss_and_damage() {
 }
 
 #[test]
+fn damage_shows_though_no_frame_ever_opens() {
+    let mut pair = Pair::settled(|_| {});
+    pair.damages_from = 500;
+    for _ in 0..100 {
+        pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_000]); 16]);
+        pair.run(ms(60));
+    }
+    let damaged = pair.ends[1].link.health().damaged;
+    assert!((1_585..1_620).contains(&damaged), "{damaged}, where only the last run may be uncounted");
+}
+
+#[test]
 fn damage_shows_on_an_idle_link() {
     let mut pair = Pair::settled(|_| {});
     assert_eq!(pair.ends[1].link.health().damaged, 0);

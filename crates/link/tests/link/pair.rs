@@ -152,6 +152,8 @@ pub struct Pair {
     /// Whether messages and their acknowledgements are all lost, while pulses pass.
     pub loses_messages: bool,
     pub damage: f64,
+    /// Datagrams of this length or more are all damaged.
+    pub damages_from: usize,
     /// An undeclared bottleneck: the time that each datagram takes, and the queue before it.
     pub bottleneck: Duration,
     pub queue: Duration,
@@ -196,6 +198,7 @@ impl Pair {
             losing: [false; 2],
             loses_messages: false,
             damage: 0.0,
+            damages_from: usize::MAX,
             bottleneck: Duration::ZERO,
             queue: ms(10),
             line: [None; 2],
@@ -289,7 +292,7 @@ impl Pair {
             {
                 continue;
             }
-            if self.random.random_bool(self.damage) {
+            if self.random.random_bool(self.damage) || datagram.len() >= self.damages_from {
                 *datagram.last_mut().unwrap() ^= 1;
             }
             let Some(sent) = self.send_on_line(from, datagram.len()) else { continue };
