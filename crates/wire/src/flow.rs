@@ -8,6 +8,8 @@ use crate::{Time, Topic};
 
 /// A link holds so much repair. The rest waits with the lane, where it takes no memory and can still be withdrawn (F3).
 pub const HOLD: Duration = Duration::from_millis(50);
+/// However fast it is, it has room for no more than so many bytes of one lane and priority. They last a few of the lane's rounds.
+pub const MOST_HELD: usize = 3 << 20;
 
 /// A link stays [urged](crate::Outbox::urge) for this long.
 pub const URGE: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use std::{
 
 use rankcast_wire::{
     Lane, Time,
-    flow::{Gauge, HOLD, Path, Priority, Room},
+    flow::{Gauge, HOLD, MOST_HELD, Path, Priority, Room},
 };
 
 use crate::Gate;
@@ -60,7 +60,7 @@ impl Gauge for LaneGauge {
         let (message_rate, messages) =
             (self.gate.outlook().message_rate.min(rate), self.unsent[priority as usize].load(Relaxed));
         let most = (rate * HOLD.as_secs_f64()).min(LEAST_BYTES.max(message_rate * HOLD.as_secs_f64())).ceil();
-        match (most as usize).checked_sub(frames + messages + coming) {
+        match (most as usize).min(MOST_HELD).checked_sub(frames + messages + coming) {
             Some(room @ 1..) => Room::Now(room),
             _ => {
                 let drain = (frames + coming) as f64 / rate + messages as f64 / message_rate;

@@ -309,3 +309,9 @@ fn runs_of_loss_never_lower_the_rate() {
         }
     }
 }
+
+#[test]
+fn a_fast_link_holds_no_more_than_a_few_megabytes() {
+    let (pair, gauge) = link(10, |terms| terms.capacity = Some(10_000_000_000));
+    assert_eq!(gauge.room(pair.now, Priority::Backlog, 0), Room::Now(rankcast_wire::flow::MOST_HELD));
+}
