@@ -123,6 +123,11 @@ impl Connection {
         reports.measure(now, self.sorter.hold(), lag);
     }
 
+    /// Waits so long at gaps, unless the round trip shows that no packet can be so late.
+    pub(crate) fn expect_reordering(&mut self, hold: Duration) {
+        self.sorter.set_hold(hold);
+    }
+
     /// Has what has come acknowledged at once. The neighbour asks for that only once, and `quinn-proto` 0.11 does not repeat a
     /// lost request. The 25 ms that acknowledgements would then wait pass for a queue, and hold up every resending.
     pub(crate) fn ack_promptly(&mut self) {

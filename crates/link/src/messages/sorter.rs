@@ -62,6 +62,10 @@ impl<P> Sorter<P> {
         self.hold.time
     }
 
+    pub(super) fn set_hold(&mut self, hold: Duration) {
+        self.hold.time = hold;
+    }
+
     /// Limits that by the path's round trip.
     pub(super) fn limit(&mut self, round_trip: Duration) {
         self.hold.limit = round_trip.clamp(LEAST_LIMIT, MOST_HOLD);

@@ -71,6 +71,8 @@ struct Round {
     first: f64,
     flight: f64,
     acked: f64,
+    /// Whether what it loses has been explained, as by reordering that the neighbour had yet to learn.
+    is_excused: bool,
 }
 
 pub(crate) struct Window {
@@ -90,7 +92,7 @@ pub(crate) struct Window {
     round: Round,
     /// When it was last filled, and the highest rate that a feed has been sent at.
     filled: Time,
-    most_feed: f64,
+    pub most_feed: f64,
     pub flight: usize,
     /// Whether it, or its pace, held anything back when a batch last left.
     is_backlogged: bool,
@@ -169,6 +171,7 @@ impl Window {
     /// Lets it double again, as what it was cut for has been explained.
     pub fn forget_cuts(&mut self) {
         (self.phase, self.size) = (Phase::SlowStart, self.size.max(self.uncut));
+        self.round.is_excused = true;
     }
 
     /// Takes any acknowledgements.
@@ -238,7 +241,8 @@ impl Window {
             self.uncut = flight;
         }
         // A path with no queue shows a flood only as loss. The link's rate takes some tenths of a second to follow that.
-        if 4.0 * round.acked < round.first && round.first > 3.0 * PACKETS.1 * self.packet {
+        if !round.is_excused && 4.0 * round.acked < round.first && round.first > 3.0 * PACKETS.1 * self.packet
+        {
             (self.phase, self.size) =
                 (Phase::Avoidance { step: LEAST_STEP }, (4.0 * round.acked).max(PACKETS.1 * self.packet));
             return;

@@ -202,3 +202,18 @@ fn copies_do_not_flood_a_long_link_that_narrows_behind_a_short_queue() {
         assert!(offered < 2 * 30 * 160 && arrived >= 30 * 90, "seed {seed}: {arrived} of {offered} kB");
     }
 }
+
+#[test]
+fn messages_take_the_feeds_room_at_once_after_an_outage() {
+    let mut pair = far();
+    feed(&mut pair, 20);
+    pair.loss = [1.0; 2];
+    pair.run(ms(10_000));
+    assert_eq!(pair.up(), [false; 2]);
+    pair.loss = [0.0; 2];
+    pair.run(ms(5_000));
+    pair.ends[1].messages.clear();
+    (0..100).for_each(|_| assert!(pair.send(0, LANE, Topic::Repair, vec![0; 10_000])));
+    pair.run(ms(1_400));
+    assert_eq!(pair.ends[1].messages.len(), 100);
+}
