@@ -27,6 +27,8 @@ const WIDER: f64 = 1.6;
 const SPAN: Duration = Duration::from_secs(1);
 /// The far end counts a frame as lost within 200 ms of its gap, and a queue may have held that back.
 pub(super) const SETTLED: Duration = Duration::from_millis(250);
+/// A shorter queue is no sign of an overfilled line.
+const QUEUE: Duration = Duration::from_micros(62_500);
 /// Evidence lapses after this long.
 pub(super) const MEMORY: Duration = Duration::from_secs(10);
 
@@ -56,7 +58,7 @@ pub(crate) struct Estimator {
     /// When it last seemed to widen, and from what.
     widened: Option<(Time, f64)>,
     policer: Policer,
-    /// The counts of the last [`SPAN`] and round trip, the oldest first, each with the rate that was kept to.
+    /// The counts of the last [`SPAN`], round trip and queue, the oldest first, each with the rate that was kept to.
     history: VecDeque<(Time, Sent, f64)>,
     /// When the rate was last lowered.
     pub lowered: Time,
@@ -123,7 +125,11 @@ impl Estimator {
             self.line.take_if(|_| now >= self.timed + MEMORY);
             self.history.push_back((now, sent, self.rate()));
         }
-        while self.history.get(1).is_some_and(|&(at, ..)| now >= at + SPAN + news.round_trip) {
+        while self
+            .history
+            .get(1)
+            .is_some_and(|&(at, ..)| now >= at + SPAN + news.round_trip + news.queue.min(MEMORY))
+        {
             self.history.pop_front();
         }
         if let Some(far) = news.pulsed.and(news.arrivals).filter(|far| far.line > 0) {
@@ -146,13 +152,19 @@ impl Estimator {
     fn hear_line(&mut self, now: Time, reported: u32, News { loss, round_trip, arrivals, queue, .. }: News) {
         let line =
             if reported == u32::MAX { f64::INFINITY } else { (USE * f64::from(reported)).max(LEAST_RATE) };
-        let sending = self.mean(round_trip);
+        let delivered = arrivals.map_or(0.0, |far| f64::from(far.delivered));
         // Datagrams that left apart arrive apart, and a limit that costs nothing is not worth its timers.
+        let is_dense = |sent: Sent| sent.in_trains > sent.all / 2.0 || sent.all > 4.0 * line;
+        let overfills = |sent: Sent| is_dense(sent) && sent.all * ALIKE > line;
         // Those of a burst may have left the far end's memory too. A line that was really overfilled has lost or queued some.
-        let is_overfilled =
-            sending.all * ALIKE > line && (self.line.is_some() || queue > SETTLED / 4 && !self.carries_log);
-        let is_dense = sending.in_trains > sending.all / 2.0 || sending.all > 4.0 * line;
-        let is_proved = is_dense && (is_overfilled || loss > heavy(self.declared_loss));
+        // Others' traffic makes queues as well. Behind its own, the line is never idle, and what was timed left that much earlier.
+        let has_queued = queue > QUEUE
+            && !self.carries_log
+            && 2.0 * delivered > line
+            && overfills(self.mean(round_trip + queue - QUEUE));
+        let sending = self.mean(round_trip);
+        let is_proved = overfills(sending) && (self.line.is_some() || has_queued)
+            || is_dense(sending) && loss > heavy(self.declared_loss);
         // The pace that the link itself kept, while it sent what was timed, says nothing of the line.
         let timed = round_trip + Duration::from_secs_f64((GAPS * 1500) as f64 / line).min(SPAN) + SETTLED / 2;
         let then = self.history.range(self.index(now, timed)..=self.index(now, round_trip));
@@ -161,7 +173,6 @@ impl Estimator {
             && line
                 < kept * if self.line.is_some() || self.widened.is_some() { USE * USE } else { 1.0 / ALIKE };
         // No bucket is so deep that a line would go on delivering several times as much.
-        let delivered = arrivals.map_or(0.0, |far| f64::from(far.delivered));
         self.widened.take_if(|(at, rate)| {
             delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY && self.policer.limit().is_none()
         });
