@@ -108,16 +108,17 @@ impl Connection {
         }
     }
 
-    /// Gives up the gaps that have been waited for, and reports how long packets wait.
+    /// Gives up the gaps that have been waited for, and reports how long packets wait. It is given two round trips.
     pub(crate) fn sort(
         &mut self,
         (now, instant): (Time, Instant),
         endpoint: &mut Endpoint,
         reports: &mut Reports,
-        declared_round_trip: Duration,
+        [declared, recent]: [Duration; 2],
     ) {
-        // Jitter in one direction adds only half its reach to the mean.
-        self.sorter.limit(declared_round_trip.max(2 * self.quic.rtt()));
+        // Jitter in one direction adds only half its reach to the mean. That mean has the hold in it, and by itself would
+        // keep up a hold that was learnt as a queue drained.
+        self.sorter.limit(declared.max(2 * self.quic.rtt().min(recent)));
         self.sorting(instant, endpoint, |sorter, reader| sorter.release(now, reader));
         let lag = self.unanswered.take().map(|reached| now.since(reached)).unwrap_or_default();
         reports.measure(now, self.sorter.hold(), lag);

@@ -28,6 +28,8 @@ const SPELL_HOLDS: u32 = 2;
 const MANY_LATE: usize = 32;
 /// It shrinks after a spell with no more than this many.
 const FEW_LATE: usize = 8;
+/// It ends once so many gaps in a row have been waited for in vain. A queue that drains at once reorders only that once.
+const MANY_IN_VAIN: u32 = 32;
 /// How many gaps are remembered, to see how late their packets come.
 const REMEMBERED: usize = 512;
 
@@ -48,13 +50,23 @@ pub(super) struct Sorter<P> {
     gaps: VecDeque<(Range<u64>, Time)>,
     /// The latest of those that have come.
     counted: BTreeSet<u64>,
+    /// When a packet last came after a later one, and how many gaps that opened since have been given up.
+    in_order: (Time, u32),
     hold: Hold,
 }
 
 impl<P> Sorter<P> {
     pub(super) fn new() -> Self {
-        let (held, count, arrivals, gaps, counted) = Default::default();
-        Self { held, count, arrivals, gaps, counted, hold: Hold { limit: LEAST_LIMIT, ..Hold::default() } }
+        let (held, count, arrivals, gaps, counted, in_order) = Default::default();
+        Self {
+            held,
+            count,
+            arrivals,
+            gaps,
+            counted,
+            in_order,
+            hold: Hold { limit: LEAST_LIMIT, ..Hold::default() },
+        }
     }
 
     /// How long a gap is waited for.
@@ -75,6 +87,9 @@ impl<P> Sorter<P> {
     /// Learns from when a packet `arrived` how long gaps are worth waiting for.
     pub(super) fn time(&mut self, arrived: Time, number: u64) {
         let lateness = self.take_lateness(arrived, number);
+        if lateness.is_some() || self.held.last_key_value().is_some_and(|(&(last, _), _)| number < last) {
+            self.in_order = (arrived, 0);
+        }
         self.hold.count(arrived, lateness);
     }
 
@@ -102,6 +117,10 @@ impl<P> Sorter<P> {
             if !gap.is_empty() && reader.next() > gap.end {
                 self.gaps.drain(..self.gaps.len().saturating_sub(REMEMBERED));
                 self.gaps.push_back((gap, overtaken));
+                self.in_order.1 = self.in_order.1.saturating_add((overtaken > self.in_order.0).into());
+                if self.in_order.1 >= MANY_IN_VAIN {
+                    self.hold.time = Duration::ZERO;
+                }
             }
             while self.arrivals.pop_front_if(|(_, key)| !self.held.contains_key(key)).is_some() {}
         }
@@ -201,6 +220,19 @@ mod tests {
         assert!(sorter.hold() == Duration::from_micros(900) && taken.0[64..].is_sorted());
         (0..100 * SPELL).for_each(|at| sorter.hold.count(Time(800 * u64::from(200 + at)), None));
         assert_eq!(sorter.hold(), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_hold_ends_on_a_path_that_only_loses_and_stays_on_one_that_also_reorders() {
+        for (reorders, hold_ms) in [(false, 0), (true, 80)] {
+            let (mut sorter, mut taken) = holding(80);
+            for at in (0..1000).filter(|at| at % 20 != 10) {
+                let number = if reorders && at % 100 < 2 { at ^ 1 } else { at };
+                sorter.time(Time(at * 1000), number);
+                sorter.push(Time(at * 1000), number, Some(number), &mut taken);
+            }
+            assert_eq!(sorter.hold(), Duration::from_millis(hold_ms));
+        }
     }
 
     #[test]

@@ -89,6 +89,8 @@ pub(crate) struct Window {
     jitter: Duration,
     stalls: Stalls,
     smoothed: Duration,
+    /// The last few samples, the newest first.
+    latest: [Duration; 8],
     round: Round,
     /// When it was last filled, and the highest rate that a feed has been sent at.
     filled: Time,
@@ -115,6 +117,7 @@ impl Window {
             jitter: Duration::ZERO,
             stalls: Stalls::default(),
             smoothed: Duration::ZERO,
+            latest: [Duration::MAX; _],
             round: Round::default(),
             filled: Time(0),
             most_feed: 0.0,
@@ -128,6 +131,11 @@ impl Window {
     /// The least round trip, or the declared one until there is a sample.
     pub fn base(&self) -> Duration {
         self.base.unwrap_or(self.declared)
+    }
+
+    /// The longest of the last few round trips, without any wait in this end's sorter. It is endless until there are enough.
+    pub fn recent(&self) -> Duration {
+        self.latest.into_iter().max().unwrap_or_default()
     }
 
     /// The bytes a second that it lets through.
@@ -184,6 +192,8 @@ impl Window {
             let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
             self.round.acked += packets as f64 * self.packet;
             self.smoothed = (7 * self.smoothed + last) / 8;
+            self.latest.rotate_right(1);
+            self.latest[0] = last;
             if sent >= self.round.began {
                 let first = self.flight as f64;
                 let round = std::mem::replace(

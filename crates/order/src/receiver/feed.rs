@@ -3,6 +3,9 @@
 //! Behind a long gap, live batches only wait in the store, while their coded packets take the capacity and the
 //! time that the gap needs. The same batches cost less when they are fetched in their turn.
 //!
+//! That is not so over a way that is far longer than declared. What it lacks there is round trips, of which each lost packet of a
+//! repair costs one more at each hop, and the feed none. So it keeps the feed, and only the gap needs repair.
+//!
 //! ```text
 //!          it lacks much, or must leave               repair brings nothing
 //! Taking ═════════════════════════════▶ Declining ═══════════════════════════════════▶ StandingIn
@@ -67,11 +70,12 @@ impl Merge {
     }
 
     /// Takes the lost runs that the foremost subscription is `missing`, and whether repair is `expected` to bring any.
-    /// A receiver that `must_leave` the feed does so whatever it lacks.
+    /// A receiver that `must_leave` the feed does so whatever it lacks, and otherwise one whose way `is_long` never does.
     pub fn update(
         &mut self,
         missing: impl Iterator<Item = Range<Seq>>,
         must_leave: bool,
+        is_long: bool,
         expected: bool,
         routes: &Routes,
         now: Time,
@@ -95,6 +99,7 @@ impl Merge {
         let is_behind = self.short_since.is_some_and(|since| now >= since + SLACK);
         let (calm, round_trip) = (if is_behind { now + CALM } else { now }, 2 * routes.distance());
         self.state = match self.state {
+            _ if is_long && !must_leave => State::Taking,
             State::Taking if is_behind || must_leave => State::Declining { until: calm, since: now },
             State::Declining { until, .. } if now >= until && is_current && !must_leave => State::Taking,
             // By then it has tried every way. Sooner, the feed would only drown a faded link, where one batch takes seconds.
