@@ -148,6 +148,17 @@ fn a_flood_of_cursors_and_keys_gets_one_share_of_a_parent_s_time() {
 }
 
 #[test]
+fn a_flood_of_the_smallest_cursors_is_charged_too() {
+    let mut world = World::new(&ring(), 1);
+    world.load(100, 100, secs(3));
+    let small = RepairMessage::Cursor(cursor(Some(1 << 40..(1 << 40) + 1), Class::Backlog));
+    (0..5000).for_each(|_| say(&mut world, "y", &small));
+    world.run(ms(20));
+    let throttled = world.counter("r4", Counter::Throttled);
+    assert!(throttled > 2500, "{throttled}");
+}
+
+#[test]
 fn a_parent_that_refuses_and_pings_at_random_only_costs_time() {
     beside("r1", |world| match world.rng.random() {
         true => RepairMessage::Refused(wild_runs(world)),

@@ -80,11 +80,14 @@ impl Downlink {
     }
 
     /// Whether its share of this node's time covers a message. All that may stand can be renewed twice a second, and all that
-    /// is asked for can be cancelled. A cursor can be stated more often than [`Debounce`] lets an honest child.
+    /// is asked for can be cancelled. A cursor can be stated for each batch at top speed, and more often than [`Debounce`] lets
+    /// an honest child.
     pub fn affords(&mut self, message: &RepairMessage, routes: &Routes, now: Time) -> bool {
         let (names, most) = match message {
             RepairMessage::Ask { ask, .. } => (ask.keys.len(), MAX_KEYS),
-            RepairMessage::Cursor(cursor) => (cursor.holes.len() / Debounce::FEW, usize::MAX),
+            RepairMessage::Cursor(cursor) => {
+                (2 * CATCH_UP as usize + cursor.holes.len() / Debounce::FEW, usize::MAX)
+            }
             _ => return true,
         };
         let standing = if let Dialect::Keys(keys) = &self.dialect { keys.len() } else { self.unacked.len() };
