@@ -45,7 +45,9 @@ fn an_outage_is_made_up_with_few_requests_and_few_generations_twice() {
         let (requested, repaired) =
             (world.sent[&(world.id("x"), Topic::Repair)].0, world.counter("x", Counter::Repaired));
         let served = world.counter("b", Counter::RepairsServed);
-        assert!(requested < 5 * 250 && served < repaired * 5 / 4, "{requested}, {repaired}, {served}");
+        let asked = world.counter("x", Counter::Requested);
+        assert!(requested < 75, "{requested} statements for 250 flights");
+        assert!(asked.max(served) < repaired * 5 / 4, "{asked} asked, {served} served, {repaired} repaired");
     }
 }
 

@@ -1,8 +1,8 @@
 //! A neighbour that asks, renews and cancels for minutes, and takes no notice of any answer.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use rankcast_order::message::{Ask, RepairMessage};
+use rankcast_order::message::{Ask, Class, Cursor, Hole, MAX_HOLES, RepairMessage};
 use rankcast_wire::{Seq, Topic, api::Start, encode};
 
 use crate::{
@@ -28,8 +28,27 @@ fn send(world: &mut World, greedy: &str, seqs: impl Iterator<Item = Seq>, life: 
     }
 }
 
+fn state(world: &mut World, greedy: &str, runs: impl IntoIterator<Item = Range<Seq>>) {
+    let holes =
+        runs.into_iter().map(|seqs| Hole { seqs, class: Class::Current, life_ms: u16::MAX }).collect();
+    let (from, cursor) = (world.id(greedy), RepairMessage::Cursor(Cursor { holes, ..Cursor::default() }));
+    for far in world.mesh.neighbours(from).to_vec() {
+        world.send(from, far.link, Topic::Repair, encode(&cursor));
+    }
+}
+
+/// One step of a greedy node.
+type Greed = fn(&mut World, &str, u64);
+
+/// Lists batches that exist, a run of others that grows without end, and as many new single ones as a cursor holds.
+fn by_cursor(world: &mut World, greedy: &str, step: u64) {
+    let (new, head) = (FAR + (step + 1) * STEP_KEYS, world.log.extent.next);
+    let single = (1..MAX_HOLES as Seq - 1).map(|at| new + 2 * at..new + 2 * at + 1);
+    state(world, greedy, [head.saturating_sub(5)..head, FAR..new].into_iter().chain(single));
+}
+
 /// Asks for batches that exist and for ever more that never will, cancels a few, and renews all the rest each second.
-fn step(world: &mut World, greedy: &str, step: u64) {
+fn by_key(world: &mut World, greedy: &str, step: u64) {
     let (new, head) = (FAR + step * STEP_KEYS, world.log.extent.next);
     send(world, greedy, new..new + STEP_KEYS, u16::MAX, false);
     send(world, greedy, head.saturating_sub(5)..head, u16::MAX, false);
@@ -59,7 +78,7 @@ struct Cost {
     sent: usize,
 }
 
-fn minute(world: &mut World, greedy: Option<&str>, minute: u64) -> Cost {
+fn minute(world: &mut World, greedy: Option<&str>, step: Greed, minute: u64) -> Cost {
     let sent = |world: &World| -> usize {
         let honest = |node| greedy.is_none_or(|greedy| node != world.id(greedy));
         let sent = world.sent.iter().filter(|&(&(node, topic), _)| honest(node) && topic == Topic::Repair);
@@ -77,21 +96,33 @@ fn minute(world: &mut World, greedy: Option<&str>, minute: u64) -> Cost {
 
 #[test]
 fn a_few_standing_requests_for_what_nobody_has_hold_up_no_other_repair() {
-    let (mut world, x) = lossy_ring();
-    for _ in 0..10 {
-        send(&mut world, "y", FAR..FAR + STEP_KEYS, u16::MAX, false);
-        world.load(50, 100, secs(1));
+    let by_key: fn(&mut World) = |world| send(world, "y", FAR..FAR + STEP_KEYS, u16::MAX, false);
+    for ask in [by_key, |world| state(world, "y", Some(FAR..FAR + STEP_KEYS))] {
+        let (mut world, x) = lossy_ring();
+        for _ in 0..10 {
+            ask(&mut world);
+            world.load(50, 100, secs(1));
+        }
+        world.assert_complete(x);
+        assert!(world.clients[x].slowest(0) <= PROMPT);
     }
-    world.assert_complete(x);
-    assert!(world.clients[x].slowest(0) <= PROMPT);
 }
 
 #[test]
 fn a_neighbour_that_asks_without_end_costs_bounded_memory_and_work_and_slows_nobody() {
+    costs_are_bounded(by_key);
+}
+
+#[test]
+fn a_neighbour_whose_cursor_grows_without_end_costs_bounded_memory_and_work_and_slows_nobody() {
+    costs_are_bounded(by_cursor);
+}
+
+fn costs_are_bounded(step: Greed) {
     // In the first minute, stores and tables fill.
     let run = |greedy| {
         let (mut world, x) = lossy_ring();
-        let [_, second, third] = [0, 1, 2].map(|at| minute(&mut world, greedy, at));
+        let [_, second, third] = [0, 1, 2].map(|at| minute(&mut world, greedy, step, at));
         (world, x, second, third)
     };
     let (.., calm) = run(None);
