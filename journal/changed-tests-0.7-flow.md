@@ -16,8 +16,8 @@ The question for each was whether it is as strict about the promise as before. T
 | order: `catching_up_by_frames_does_not_begin_with_more_than_a_socket_holds` | It counts answers on their way, not requests. | As strict, and nearer to what it means. |
 | order: `a_receiver_that_falls_behind_soon_after_rejoining...` | Replaced by `a_receiver_takes_its_feed_again_once...`. | The rule changed on purpose. The new bounds are narrower. |
 | order: `a_receiver_with_no_subscriber_rests...` | Deleted with the mechanism. | Accepted. The mesh tests of trunks are unchanged. |
-| order: `an_outage_is_made_up_with_few_requests...` | The same bound counts messages, where it counted keys. | **Looser,** as one message names many batches. The bound on answers that come twice is unchanged. |
-| order: both tests in `greed.rs` | None, so they still ask by key. | **Looser.** They now guard only the adapter for format 6. Cursors have tests of the quota and of throttling, but none of memory or of work. |
+| order: `an_outage_is_made_up_with_few_requests...` | The same bound counts messages, where it counted keys. | **Looser,** as one message names many batches. The bound on answers that come twice is unchanged. It has since been tightened from 1,250 messages to 75, where 32 to 50 are sent, and it bounds the batches asked for too. |
+| order: both tests in `greed.rs` | None, so they still ask by key. | **Looser.** They now guard only the adapter for format 6. Cursors have tests of the quota and of throttling, but had none of memory or of work. Both tests have since been given a child that states cursors, with the same limits. |
 | order: the liars that echo and deny | They speak in cursors. | As strict at format 7. At format 6, `by_key.rs` tries four other liars and not these two. |
 | order: the test world | Links have gauges, and a backlog can end a feed. | It follows the product. Real links are left to the mesh tests. |
 | order: unit tests of stale answers, lateness, a merge's seam, and falling back to messages | Deleted with their code. | Accepted. `a_backlog_that_is_withdrawn...` holds the first promise. No test was found for a node that drops frames itself. |

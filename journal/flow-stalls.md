@@ -46,7 +46,8 @@ Trials of loss are off in the first four rows, as they hid the rest.
 The window alone is in `catch-up-over-a-link-that-stalls`. Before, the receiver was 4.5 to 10 s behind at the end in six seeds, and it is now at most 0.15 s behind.
 
 Real, with stalls of 60 ms in nodes and lines, one run each: all but the window lost 869, and all but the messages lost 29. With everything, two runs lost 0 and 4.
-With stalls of 100 ms one run lost 206. There a node runs for a quarter of the time, and half of its stalls outlast what it may make up.
+With stalls of 100 ms one run lost 206, **and the line had room for them.** A sender that runs for a quarter of the time and makes up 50 ms can use 81% of its line. Less loss and headers, that is 990 kB/s, or twice the need.
+Traces showed windows that still fell to their least, holes that had been refused coming late, and a second reader taking half of the line. Those were still open when this was written.
 
 ## Telling a stall from a queue
 
@@ -73,3 +74,27 @@ Not built: a floor from the best recent rate of delivery, as in BBR. That window
 A receiver off the feed keeps a cursor ahead of the head. It used to keep that until the resumed feed brought a batch *first*. But repair goes ahead of the feed on their link, so on a nearly full link the feed lost every race for 0.8 s,
 queued, and was shed. Now the first flight that the usual feeds offer in full ends the cursor, needed or not. That is the agreed number, and it takes no new word.
 The slowest batch of `reader-returns-beside-a-current-one` fell from 406 to 773 ms in four seeds to 187 to 242 in twelve.
+
+Two nearly full trunks still make commands stale as their feeds return, so that expected failure stays.
+
+## Measured, and not mended
+
+**How long a hole takes.** A chain of four relays with links of 1 ms carries 2,000 batches a second, and the slowest takes 26 to 28 ms. Each row has four seeds.
+
+| fault | the slowest batch, ms |
+| --- | --- |
+| the last link drops everything for 10 ms | 51, 47, 76, 48 |
+| it loses 40% for 10 ms | 51, 47, 53, 48 |
+| a link three hops up drops everything for 10 ms | 54, 53, 55, 57 |
+| the last link drops everything for 40 ms | 100, 98, 97, 81 |
+| it loses 40% for 100 ms | 283, 168, 145, 128 |
+
+So one hole costs about 23 ms, where the [dilated grid](where-the-time-goes.md) took 280 with requests by key and full queues. The loss detector's least wait is 20 ms, which would be most of that.
+Deriving it from the uplink's round trip is untried.
+
+**The dip as starved relays leave the feed.** `delivery-dips` fails on 4 seeds of 12. In seed 10, the worst, a detour's own relay is overloaded in its turn, and leaves a hole of 400 batches. Its first batch reaches the receivers 0.8 s after a later one has.
+The guess was that the loss detector had learnt to wait from the dying feed. Forgetting that at each word of a parent changed the worst seconds of the four failing seeds from 295, 349, 176 and 101 to 202, 306, 313 and 204, and most others fell. It was not kept.
+The overloaded relay's own queue is in that time, and so is a read from a keeper, since the source holds only its newest batches.
+
+**After a surge** to 2.5 times its load, a simulated mesh is back under 50 ms within 2 to 3 s in four seeds, with single seconds of up to 154 ms later. One real run of 6fe581c7, at a fixed knee of 300 on a busy host, was back after 9 s of the 17 allowed.
+So the failure was not reproduced. `starved-mesh-at-twice-its-knee` had means of 360, 314, 339 and 406 in four seeds, with lean spares and the first rule for stalls.
