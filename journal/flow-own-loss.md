@@ -63,3 +63,6 @@ The short last hop stood still for 2 to 3 s. It sent 64 pings into a silence, an
 ## What is left
 
 The slowest seeds are those whose first request is lost before either end has seen the loss, which costs two round trips. Those batches are early, and have the time.
+
+In the two fades of a wide trunk, the slowest batches of the worst seeds belong to the onset of the 40% loss, and not to the fade. In the one that we traced, a single round whose acknowledgements were lost read 19 ms late, and that cut the window from 67 MB to 13 kB.
+Taking a quarter of a round trip off every sample under heavy loss, copied or not, took the worst of `short-queue-after-a-long-spell-of-loss` from 8.6 to 7.4 s on 192 seeds. It left `fade-of-a-wide-trunk-at-150-ms` at 6.4 s, where the aim is 6. It has not had all the sweeps, so it is not in the code.

@@ -7,6 +7,6 @@ The promise is 864 MiB for queues and store, with two streams and the defaults. 
 The fix for repair on capped links added up to 48 MiB for each such link. With three, a relay's limits passed the promise. One budget for all of a node's links was not tried, since a link with a small share is what had lost batches before.
 
 **Fix.** With cursors, repairs wait at the cursor, and a link holds only 50 ms of them. On a link of 10 Gbit/s that was still 25 MB for each stream and priority, so it now holds 3 MiB at most.
-That limits no throughput, as the lane refills it every few milliseconds. A relay with nine such links and two streams comes to 850 MiB.
+The lane refills that every few milliseconds, so we expect no cost in throughput, but did not measure it. A relay with two streams, all of whose links are that fast, now keeps the promise.
 
 **Tests.** `repairs_that_wait_for_capped_links_fit_the_promised_memory_too`, and `a_fast_link_holds_no_more_than_a_few_megabytes` in `crates/link`.
