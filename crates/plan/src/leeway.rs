@@ -1,4 +1,4 @@
-//! What a plan lets its source do to make flights cheaper.
+//! What a plan lets its source do to make flights cheaper, and the idle room that it leaves.
 
 use std::time::Duration;
 
@@ -50,6 +50,39 @@ impl Leeway {
             narrow: plans.iter().all(Plan::suits_narrow_flights),
             slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
             per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
+        }
+    }
+}
+
+/// How full a stream's plans leave the mesh at the declared rates, if all streams fill their shares alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Room {
+    /// The share of the fullest capped link, or 0.
+    pub fullest_link: f64,
+    /// Whether every link that carries a feed is capped.
+    pub are_links_capped: bool,
+    /// The share of the fullest node, if all declare their cores.
+    pub fullest_node: Option<f64>,
+}
+
+impl Room {
+    /// What all the plans of a rota leave.
+    pub fn of(plans: &[Plan], topology: &Topology) -> Self {
+        let is_capped = |plan: &Plan| {
+            let capacity = |feed: &Feed, link| {
+                topology
+                    .links
+                    .get(&link)?
+                    .seen_from(plan.stages.get(usize::from(feed.parent))?.node)?
+                    .0
+                    .capacity
+            };
+            plan.feeds().all(|feed| feed.link.is_none_or(|link| capacity(feed, link).is_some()))
+        };
+        Self {
+            fullest_link: plans.first().map_or(0.0, |plan| f64::from(plan.fill_permille) / 1000.0),
+            are_links_capped: plans.iter().all(is_capped),
+            fullest_node: None,
         }
     }
 }

@@ -30,7 +30,7 @@ mod top_ups;
 pub use conditions::Conditions;
 pub use dealer::Dealer;
 pub use indexed::{BoundPlan, IndexedPlan};
-pub use leeway::Leeway;
+pub use leeway::{Leeway, Room};
 pub use loss::Loss;
 pub use model::{Extensions, Feed, Heading, Plan, Sink, Stage, StageId, Turn, copy_order};
 pub use narrow::{NARROW_K, cheapest_code, narrowness};

@@ -89,6 +89,13 @@ impl Topology {
             + LEAST_BYTES
     }
 
+    /// The multiple of a stream's declared rate for which its keepers have disk and memory, if `keep_mb` declares the disk.
+    pub fn keepers_headroom(&self, stream: StreamId) -> Option<f64> {
+        let retained = f64::from(self.streams.get(&stream)?.rate) * self.retention.as_secs_f64();
+        let disk = f64::from(self.keeping(stream).megabytes?) * 1e6 / self.keeper_room(stream, 0) as f64;
+        Some(disk.min(MAX_RETAINED_BATCHES as f64 / retained))
+    }
+
     /// How long a keeper with so much `room` holds batches at the declared rate, at least.
     pub fn kept_for(&self, stream: StreamId, room: u64) -> Duration {
         let rate = self.streams.get(&stream).map_or(0, Stream::stored_rate).max(1);

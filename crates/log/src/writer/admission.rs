@@ -1,23 +1,37 @@
-//! Holds a stream to its declared rate, in batches and in bytes, and spreads it so that links can carry it.
+//! Holds a stream to the room that it has. It is sure of its declared rate, and may borrow idle room beyond that.
+//! See journal/lending.md.
+//!
+//! | limit | protects | rate, over the declared one | burst |
+//! |---|---|---|---|
+//! | `batches`, `bytes` | disks, memory and catching up | 1.2, or more if all of the room is declared | 2 s |
+//! | `peak` | processors, and links of unknown capacity | 3, or what declared nodes have | 100 ms |
+//! | `wire` | capped links | the stream's share of the fullest | what that link queues |
 
 use std::time::Duration;
 
-use rankcast_topology::Stream;
-use rankcast_wire::{Budget, MAX_BATCH_BYTES, Time};
+use rankcast_plan::Room;
+use rankcast_topology::{Stream, StreamId, Topology};
+use rankcast_wire::{Budget, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, Time};
 
-/// How far above its declared rate a stream may run, so that it can work off a backlog.
+/// How far above its declared rate any stream may run for good, so that it can work off a backlog.
 const SLACK: f64 = 1.2;
-/// The same for this long after a failover. At `SLACK`, its backlog would last five times as long as its stall.
-const HASTE: f64 = 1.5;
-const HASTE_TIME: Duration = Duration::from_secs(2);
+/// How many seconds of its declared rate a stream may run ahead of that, or how many usual batches if that is more...
+const AHEAD: (f64, f64) = (2.0, 32.0);
+/// ...and how many times as fast, where nothing says what nodes and links can take.
+const PEAK: f64 = 3.0;
+/// Where all links are capped, it may run ahead by at least this much, so that a stream of commands can carry a file.
+const LEAST_AHEAD_BYTES: u64 = (MAX_FLIGHT_GENERATIONS * MAX_BATCH_BYTES) as u64;
+/// No lasting rate is above half of what a receiver fetches at, or one that fell behind could not catch up. That is so
+/// many times the declared rate, or so many batches a second.
+const MOST_LASTING: (f64, f64) = (2.0, 200.0);
 /// A stream that has been quiet may send this many microseconds' worth at once...
 const BURST_US: f64 = 100_000.0;
 /// ...or this many usual batches, if that is more.
-const BURST_BATCHES: f64 = 32.0;
-/// On capped links, both stop short of that: the rate at this share of the fullest link, and a burst at
-/// this many microseconds of its time. Beyond those, the link would shed packets.
+const BURST_BATCHES: f64 = 64.0;
+/// It may fill this share of the fullest link or node, and send this many microseconds of that link's time at once.
+/// Beyond those, the link would shed packets.
 const MOST_FILL: f64 = 0.92;
-const MOST_QUEUE_US: f64 = 50_000.0;
+const MOST_QUEUE_US: f64 = 55_000.0;
 /// Coefficients, padding and evidence cost a link about as much as this many more bytes in each batch.
 const OVERHEAD_BYTES: f64 = 8_000.0;
 /// No batch holds up the next for longer, in microseconds. That is the gap at the lowest rate, and well within
@@ -28,100 +42,111 @@ const LOG_FILL: f64 = 0.7;
 /// A timer may be this many microseconds late at no cost to a stream that is held to its declared bytes.
 const LATE_US: u64 = 10_000;
 
-/// A budget whose tokens are microseconds of the stream's time.
+/// A token bucket whose tokens are microseconds.
 struct Limit {
     budget: Budget,
+    /// What batches have cost beyond the longest wait. Only other such batches wait for it.
+    outsize: Budget,
     batch_us: f64,
     byte_us: f64,
     burst_us: u64,
 }
 
+impl Default for Limit {
+    fn default() -> Self {
+        let budget = Budget::new(1e6, 0);
+        Self { budget, outsize: budget, batch_us: 0.0, byte_us: 0.0, burst_us: 0 }
+    }
+}
+
 impl Limit {
+    /// Has a batch of the `usual` length cost `usual_us`, as if every batch were `overhead` bytes longer.
+    fn price(&mut self, usual_us: f64, (usual, overhead): (f64, f64), burst_us: f64) {
+        self.byte_us = usual_us / (usual + overhead);
+        (self.batch_us, self.burst_us) = (self.byte_us * overhead, burst_us as u64);
+    }
+
     fn cost(&self, len: u32) -> u64 {
         (self.batch_us + self.byte_us * f64::from(len)) as u64
     }
 
-    fn charge(&mut self, len: u32, at: Time) {
+    fn charge(&mut self, len: u32, at: Time, now: Time) {
         self.budget.charge(at, self.cost(len).min(LONGEST_WAIT_US));
+        self.outsize.charge(now, self.cost(len).saturating_sub(LONGEST_WAIT_US));
     }
 
-    fn repaid(&self) -> Time {
-        self.budget.holds_at(0)
+    fn owed(&self, now: Time) -> u64 {
+        self.budget.holds_at(0).0.saturating_sub(now.0)
+    }
+
+    fn opens(&self) -> Time {
+        Time(self.budget.holds_at(0).0.saturating_sub(self.burst_us - 1))
+    }
+
+    /// How long a batch of this length is too large.
+    fn refuses_for(&self, len: u32, now: Time) -> Duration {
+        let wait = self.outsize.holds_at(0).since(now + Duration::from_micros(self.burst_us));
+        if self.cost(len) > LONGEST_WAIT_US { wait } else { Duration::ZERO }
     }
 }
 
 /// A stream within its declared rate and mean size passes, however its sizes are mixed or ordered.
 ///
 /// `batches` and `bytes` count from a batch's arrival, so neither loses its credit while a batch waits for the
-/// other. `wire` counts from its departure, and is linear in the size, so any mix costs what its mean does.
+/// other. `peak` and `wire` count from its departure, and are linear in the size, so any mix costs what its mean does.
+#[derive(Default)]
 pub struct Admission {
     batches: Limit,
     bytes: Limit,
+    peak: Limit,
     wire: Limit,
-    /// What batches have cost beyond the longest wait. Only other such batches wait for it.
-    outsize: Budget,
+    /// The declared length of a batch, and the microseconds between two.
+    usual: u32,
+    gap_us: f64,
+    room: Room,
     charged_at: Time,
     /// When the last batch alone is paid for, at just the declared bytes a second.
     paid_at: Time,
     last_len: u32,
     /// When a batch last found nothing owed. A wait before that was not for admission, and earns no credit.
     idle_at: Time,
-    /// The share of the fullest link that the declared rate takes.
-    fill: f64,
     /// What lone batches have taken ahead of their time, in bytes on a link, since a batch last went on time.
     lent: f64,
-    hastens_until: Option<Time>,
 }
 
 impl Admission {
-    pub fn new(stream: &Stream) -> Self {
-        let limit = || Limit { budget: Budget::new(1e6, 0), batch_us: 0.0, byte_us: 0.0, burst_us: 0 };
-        let mut admission = Self {
-            batches: limit(),
-            bytes: limit(),
-            wire: limit(),
-            outsize: limit().budget,
-            charged_at: Time(0),
-            paid_at: Time(0),
-            last_len: 0,
-            idle_at: Time(0),
-            fill: 0.0,
-            lent: 0.0,
-            hastens_until: None,
-        };
-        admission.adjust(stream, None);
+    pub fn new(topology: &Topology, id: StreamId, stream: &Stream) -> Self {
+        let mut admission = Self::default();
+        admission.adjust(topology, id, stream, None);
         admission
     }
 
-    /// Takes a new declared rate, or a new plan's fill. What has been charged stands.
-    pub fn adjust(&mut self, stream: &Stream, fill: Option<f64>) {
-        self.fill = fill.unwrap_or(self.fill);
-        let (gap_us, usual) = (1e6 / f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
-        let batch_us = gap_us / self.slack();
-        let burst_us = BURST_US.max(BURST_BATCHES * batch_us);
-        self.batches = Limit { batch_us, burst_us: burst_us as u64, ..self.batches };
-        self.bytes = Limit { byte_us: batch_us / usual, burst_us: burst_us as u64, ..self.bytes };
+    /// Takes a new topology, or a new plan's room. What has been charged stands.
+    pub fn adjust(&mut self, topology: &Topology, id: StreamId, stream: &Stream, room: Option<Room>) {
+        self.room = room.unwrap_or(self.room);
+        let (rate, usual) = (f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
+        (self.usual, self.gap_us) = (usual as u32, 1e6 / rate);
+        let Room { fullest_link, are_links_capped, fullest_node } = self.room;
+        let (links, nodes) = ((MOST_FILL / fullest_link).max(1.0), fullest_node.map(|fill| MOST_FILL / fill));
+        let declared = nodes.zip(topology.keepers_headroom(id)).filter(|_| are_links_capped);
+        let lasting = declared.map_or(SLACK, |(nodes, keepers)| nodes.min(links).min(SLACK * keepers));
+        let lasting = lasting.clamp(SLACK, MOST_LASTING.0.max(MOST_LASTING.1 / rate));
+        let peak =
+            nodes.map_or(PEAK, |nodes| if are_links_capped { nodes } else { nodes.min(PEAK) }).max(lasting);
 
-        let byte_us = gap_us / (MOST_FILL / self.fill).clamp(1.0, self.slack()) / (usual + OVERHEAD_BYTES);
-        let burst_us = burst_us.min(MOST_QUEUE_US / self.fill) as u64;
-        self.wire = Limit { batch_us: byte_us * OVERHEAD_BYTES, byte_us, burst_us, ..self.wire };
+        let burst = BURST_BATCHES.max(SLACK * BURST_US / self.gap_us);
+        let (ahead, batch_us) = ((AHEAD.0 * rate).max(AHEAD.1), self.gap_us / lasting);
+        let spare_disk = topology.keep_bytes(id).saturating_sub(topology.keeper_room(id, 0));
+        let least_bytes = if are_links_capped { LEAST_AHEAD_BYTES.min(spare_disk / 2) } else { 0 };
+        (self.batches.batch_us, self.batches.burst_us) = (batch_us, (ahead * batch_us) as u64);
+        self.bytes.price(batch_us, (usual, 0.0), ahead.max(least_bytes as f64 / usual) * batch_us);
+        self.peak.price(self.gap_us / peak, (usual, OVERHEAD_BYTES), (burst * self.gap_us / peak).max(1.0));
+        self.wire.price(self.gap_us / links, (usual, OVERHEAD_BYTES), MOST_QUEUE_US);
     }
 
-    /// Makes up for a time with no writer, as far as capped links have room.
-    pub fn hasten(&mut self, stream: &Stream, now: Time) {
-        self.hastens_until = Some(now + HASTE_TIME);
-        self.adjust(stream, None);
-    }
-
-    /// Ends that once its time is up.
-    pub fn review(&mut self, stream: &Stream, now: Time) {
-        if self.hastens_until.take_if(|until| *until <= now).is_some() {
-            self.adjust(stream, None);
-        }
-    }
-
-    fn slack(&self) -> f64 {
-        if self.hastens_until.is_some() { HASTE } else { SLACK }
+    /// The declared length of a batch.
+    pub fn usual_bytes(&self) -> usize {
+        self.usual as usize
     }
 
     /// How many batches take a burst's time.
@@ -129,10 +154,14 @@ impl Admission {
         (BURST_US / self.batches.batch_us) as usize
     }
 
+    fn limits(&self) -> [&Limit; 4] {
+        [&self.batches, &self.bytes, &self.peak, &self.wire]
+    }
+
     /// When the next batch may go.
     pub fn opens(&self) -> Time {
-        // A debt may be from when the burst was larger, as it is until a new writer has its plan.
-        let repaid = self.latest(|limit| Time(limit.repaid().0.saturating_sub(limit.burst_us - 1)));
+        // A debt may be from when a burst was larger.
+        let repaid = self.limits().map(Limit::opens).into_iter().fold(Time(0), Time::max);
         repaid.min(self.charged_at + Duration::from_micros(LONGEST_WAIT_US))
     }
 
@@ -153,15 +182,10 @@ impl Admission {
         self.lent = early.map_or(0.0, |len| self.lent + f64::from(len) + OVERHEAD_BYTES);
     }
 
-    fn excess(&self, len: u32) -> u64 {
-        self.bytes.cost(len).max(self.wire.cost(len)).saturating_sub(LONGEST_WAIT_US)
-    }
-
     /// Why a batch is too large for now, if it is.
     pub fn refusal(&self, len: u32, now: Time) -> Option<String> {
-        let wait =
-            self.outsize.holds_at(0).since(now).saturating_sub(Duration::from_micros(self.bytes.burst_us));
-        (self.excess(len) > 0 && !wait.is_zero()).then(|| {
+        let wait = self.limits().map(|limit| limit.refuses_for(len, now)).into_iter().max()?;
+        (!wait.is_zero()).then(|| {
             format!(
                 "a batch of {len} bytes is far above what the stream declares, and the last such is not paid for until {} s \
                  from now; offer it then, or raise the stream's `batch_bytes`",
@@ -170,38 +194,36 @@ impl Admission {
         })
     }
 
-    fn latest(&self, time: impl Fn(&Limit) -> Time) -> Time {
-        time(&self.batches).max(time(&self.bytes)).max(time(&self.wire))
-    }
-
-    /// The microseconds until the whole burst is there again.
+    /// The microseconds by which the stream has run ahead, for a later writer. That has no plan at first, so this leaves out
+    /// what capped links have allowed beyond the usual.
     pub fn owed(&self, now: Time) -> u64 {
-        self.latest(Limit::repaid).0.saturating_sub(now.0)
+        let beyond = self.bytes.burst_us.saturating_sub(self.batches.burst_us);
+        self.batches.owed(now).max(self.bytes.owed(now).saturating_sub(beyond))
     }
 
     /// Takes on what an earlier writer owed, and the batches that it admitted after it had said so.
     pub fn resume(&mut self, owed: u64, later_batches: u64, now: Time) {
         self.charged_at = now;
         // Word may be old, and so miss any number of batches that have long been paid for.
-        let later_us = later_batches as f64 * self.batches.batch_us;
-        for limit in [&mut self.batches, &mut self.bytes, &mut self.wire] {
-            let later = (later_us as u64).min(limit.burst_us);
-            limit.budget.charge(now, owed.saturating_add(later).min(2 * limit.burst_us));
-        }
+        let burst_us = BURST_US.max(AHEAD.1 * self.batches.batch_us) as u64;
+        let owed = owed.saturating_add(((later_batches as f64 * self.batches.batch_us) as u64).min(burst_us));
+        let most = self.batches.burst_us + burst_us;
+        [&mut self.batches, &mut self.bytes].into_iter().for_each(|it| it.budget.charge(now, owed.min(most)));
+        [&mut self.peak, &mut self.wire]
+            .into_iter()
+            .for_each(|it| it.budget.charge(now, owed.min(it.burst_us)));
     }
 
     /// Charges for a batch that has waited since it `arrived`.
     pub fn charge(&mut self, len: u32, arrived: Time, now: Time) {
-        if self.owed(now) == 0 {
+        if self.limits().iter().all(|limit| limit.owed(now) == 0) {
             self.idle_at = now;
         }
         let since = arrived.max(self.idle_at);
-        self.batches.charge(len, since);
-        self.bytes.charge(len, since);
-        self.wire.charge(len, now);
-        self.outsize.charge(now, self.excess(len));
+        [&mut self.batches, &mut self.bytes].into_iter().for_each(|limit| limit.charge(len, since, now));
+        [&mut self.peak, &mut self.wire].into_iter().for_each(|limit| limit.charge(len, now, now));
         (self.charged_at, self.last_len) = (now, len);
-        let cost = ((self.bytes.cost(len) as f64 * self.slack()) as u64).min(LONGEST_WAIT_US);
+        let cost = ((self.gap_us * f64::from(len) / f64::from(self.usual)) as u64).min(LONGEST_WAIT_US);
         self.paid_at = Time(self.paid_at.0.clamp(now.0.saturating_sub(LATE_US), now.0) + cost);
     }
 }
@@ -214,14 +236,20 @@ mod tests {
 
     const RATE: u64 = 20;
 
+    fn admission(rate: u32, batch_bytes: u32, keep_mb: Option<u32>, room: Room) -> Admission {
+        let mut sample = Sample::new().stream("s", &["r"]);
+        let stream = &mut sample.draft.streams[0];
+        (stream.rate, stream.batch_bytes, stream.keep_mb) = (rate, batch_bytes, keep_mb);
+        let (mesh, mut admission) = (sample.mesh(), Admission::default());
+        admission.adjust(&mesh, StreamId(0), &mesh.streams[&StreamId(0)], Some(room));
+        admission
+    }
+
     /// The longest wait, in seconds, in each half of a long run that repeats these sizes at the declared rate.
     fn longest_waits(sizes: &[u32], fill: f64) -> [f64; 2] {
-        let mesh = Sample::new().stream("s", &["r"]).mesh();
         let batch_bytes = sizes.iter().sum::<u32>().div_ceil(sizes.len() as u32);
-        let stream =
-            Stream { rate: RATE as u32, batch_bytes, ..mesh.streams.values().next().unwrap().clone() };
-        let mut admission = Admission::new(&stream);
-        admission.adjust(&stream, Some(fill));
+        let mut admission =
+            admission(RATE as u32, batch_bytes, None, Room { fullest_link: fill, ..Room::default() });
         let (mut now, mut longest) = (Time(0), [0.0; 2]);
         for (at, &len) in (0..20_000).zip(sizes.iter().cycle()) {
             let arrived = Time(at * 1_000_000 / RATE);
@@ -233,26 +261,70 @@ mod tests {
         longest
     }
 
-    #[test]
-    fn after_a_failover_it_admits_half_as_much_again_for_two_seconds_unless_a_link_is_full() {
-        let mesh = Sample::new().stream("s", &["r"]).mesh();
-        let stream =
-            Stream { rate: 2000, batch_bytes: 48_000, ..mesh.streams.values().next().unwrap().clone() };
-        for (fill, expected) in [(0.0, [3000, 2400]), (0.92, [2000, 2000])] {
-            let (mut admission, mut now, mut admitted) = (Admission::new(&stream), Time(0), [0_u32; 4]);
-            admission.hasten(&stream, now);
-            admission.adjust(&stream, Some(fill));
-            while let Some(count) = admitted.get_mut(now.0 as usize / 1_000_000) {
-                *count += 1;
-                admission.review(&stream, now);
-                admission.charge(48_000, now, now);
-                now = now.max(admission.opens());
-            }
-            assert!(
-                admitted[1].abs_diff(expected[0]) + admitted[3].abs_diff(expected[1]) < 20,
-                "{admitted:?}"
-            );
+    /// How many full batches an endless job gets through in each of ten seconds, at a declared 1,000.
+    fn each_second(keep_mb: Option<u32>, room: Room) -> [u32; 10] {
+        let (mut admission, mut now, mut admitted) =
+            (admission(1000, 48_000, keep_mb, room), Time(0), [0; 10]);
+        while let Some(count) = admitted.get_mut(now.0 as usize / 1_000_000) {
+            *count += 1;
+            admission.charge(48_000, Time(0), now);
+            now = now.max(admission.opens());
         }
+        admitted
+    }
+
+    fn is_near(count: u32, expected: u32) -> bool {
+        count.abs_diff(expected) <= expected / 100
+    }
+
+    #[test]
+    fn with_no_room_declared_a_stream_runs_ahead_by_two_seconds_and_is_then_pushed_back() {
+        let admitted = each_second(None, Room::default());
+        assert!(is_near(admitted[0], 3120) && is_near(admitted[9], 1200), "{admitted:?}");
+        assert!(is_near(admitted.iter().sum(), 12_000 + 2000), "{admitted:?}");
+    }
+
+    #[test]
+    fn it_borrows_for_good_only_what_links_nodes_and_disks_all_declare() {
+        let ample = Room { fullest_link: 0.1, are_links_capped: true, fullest_node: Some(0.1) };
+        // The retention time takes 5,357 MB.
+        for (keep_mb, room, expected) in [
+            (Some(50_000), ample, 2000),
+            (Some(50_000), Room { fullest_link: 0.92 / 1.5, ..ample }, 1500),
+            (Some(50_000), Room { fullest_node: Some(0.92 / 1.4), ..ample }, 1400),
+            (Some(8036), ample, 1800),
+            (None, ample, 1200),
+            (Some(50_000), Room { are_links_capped: false, ..ample }, 1200),
+            (Some(50_000), Room { fullest_node: None, ..ample }, 1200),
+        ] {
+            let admitted = each_second(keep_mb, room);
+            assert!(is_near(admitted[9], expected), "{keep_mb:?} {room:?}: {admitted:?}");
+        }
+    }
+
+    #[test]
+    fn it_never_runs_ahead_of_a_full_link_or_node() {
+        let link = each_second(None, Room { fullest_link: 0.92, ..Room::default() });
+        let node = each_second(None, Room { fullest_node: Some(0.92), ..Room::default() });
+        assert!(is_near(link[0], 1055) && is_near(node[0], 1320), "{link:?} {node:?}");
+    }
+
+    #[test]
+    fn a_stream_of_commands_carries_a_file_at_once_only_over_links_that_have_the_room() {
+        let taken = |fullest_link, are_links_capped| {
+            let mut admission =
+                admission(20, 200, None, Room { fullest_link, are_links_capped, fullest_node: None });
+            let mut now = Time(1);
+            let goes = |_: &u32| {
+                now = now.max(admission.opens());
+                let goes = now < Time(1_000_000) && admission.refusal(48_000, now).is_none();
+                admission.charge(48_000, now, now);
+                goes
+            };
+            (0..).take_while(goes).count()
+        };
+        assert!(taken(0.01, true) >= 10, "{}", taken(0.01, true));
+        assert!(taken(0.01, false) == 1 && taken(0.9, true) <= 4);
     }
 
     #[test]

@@ -113,6 +113,10 @@ impl Waiting for Queued {
         self.ask.held_bytes().max(MAX_HELD_BYTES / MAX_HELD)
     }
 
+    fn bytes(&self) -> usize {
+        self.ask.bytes()
+    }
+
     fn is_small(&self) -> bool {
         self.is_batch() && self.ask.bytes() <= MAX_BATCH_BYTES / 8
     }
@@ -205,7 +209,8 @@ impl Intake {
         oldest: Seq,
         now: Time,
     ) -> Option<Taken> {
-        self.queue.longest_run = admission.batches_in_a_burst();
+        (self.queue.longest_run, self.queue.quantum) =
+            (admission.batches_in_a_burst(), admission.usual_bytes());
         let Queued { ticket, ask, arrived } = self.queue.pop()?;
         self.queued_bytes -= ask.held_bytes();
         let (all, epoch) = (register.ledger.next, clock.epoch);

@@ -35,9 +35,6 @@ impl Writer {
             && let Some((from, automatic)) = self.succession.untold.take()
         {
             let [source, from] = [self.group.me, from].map(|node| self.group.mesh.node_name(node));
-            if automatic {
-                self.admission.hasten(&self.group.stream, out.now);
-            }
             out.count(Counter::Takeovers, 1);
             out.event(Event::Takeover {
                 stream: self.group.stream.name.clone(),

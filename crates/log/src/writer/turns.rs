@@ -1,7 +1,10 @@
 //! Fair queueing among publishers, as FQ-CoDel (RFC 8290) has it among flows.
 //!
-//! Each publisher's requests keep their order. Publishers take turns, a batch each, and one that has had no turn in this
-//! round goes first. So a lone command waits for no job, however many there are.
+//! Each publisher's requests keep their order. Publishers take turns, and one that has had no turn in this round goes
+//! first. So a lone command waits for no job, however many there are.
+//!
+//! A turn is one batch of the declared length, as admission counts both batches and bytes. A shorter one takes a whole turn,
+//! and the publisher of a longer one sits out the turns that it has overdrawn.
 //!
 //! Jobs of small batches pool their turns, and use them in runs. Only batches of about one age share a flight, so two
 //! backlogs that alternated would need a flight for each batch.
@@ -15,6 +18,8 @@ const JOB: usize = 8;
 pub trait Waiting {
     /// What it takes of the queue's room.
     fn weight(&self) -> usize;
+    /// Its length.
+    fn bytes(&self) -> usize;
     /// Whether it uses up its publisher's turn.
     fn is_batch(&self) -> bool;
     /// Whether it is a batch of which a generation holds many.
@@ -24,6 +29,8 @@ pub trait Waiting {
 struct Flow<T> {
     requests: VecDeque<T>,
     weight: usize,
+    /// The bytes by which its batches have overdrawn their turns.
+    deficit: usize,
     /// How many requests had been taken when it began, or last used a pooled turn. The earliest gets the next run.
     since: usize,
 }
@@ -42,6 +49,8 @@ pub struct Turns<T> {
     /// The job that uses the pooled turns, and how many are left of its run.
     run: (String, usize),
     pub longest_run: usize,
+    /// The bytes of a turn.
+    pub quantum: usize,
 }
 
 impl<T> Default for Turns<T> {
@@ -55,6 +64,7 @@ impl<T> Default for Turns<T> {
             jobs: BTreeMap::new(),
             run: Default::default(),
             longest_run: 1,
+            quantum: 1,
         }
     }
 }
@@ -71,8 +81,10 @@ impl<T: Waiting> Turns<T> {
 
     pub fn push(&mut self, publisher: &str, request: T) {
         if !self.flows.contains_key(publisher) {
-            self.flows
-                .insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0, since: self.taken });
+            self.flows.insert(
+                publisher.into(),
+                Flow { requests: VecDeque::new(), weight: 0, deficit: 0, since: self.taken },
+            );
             self.new.push_back(publisher.into());
         }
         let flow = self.flows.get_mut(publisher).expect("it was just added");
@@ -88,16 +100,36 @@ impl<T: Waiting> Turns<T> {
 
     /// The request whose turn it is, and whether it goes ahead of other publishers' that came before it.
     pub fn next(&mut self) -> Option<(&T, bool)> {
-        for list in [&mut self.new, &mut self.old] {
-            while let Some(idle) = list.pop_front_if(|publisher| self.flows[publisher].requests.is_empty()) {
-                self.flows.remove(&idle);
-            }
-            if !list.is_empty() {
-                break;
-            }
+        while let Some(idle) = self.new.pop_front_if(|publisher| self.flows[publisher].requests.is_empty()) {
+            self.flows.remove(&idle);
+        }
+        if self.new.is_empty() {
+            self.advance_round();
         }
         let flow = &self.flows[self.new.front().or(self.old.front())?];
         Some((&flow.requests[0], !self.new.is_empty() && flow.requests.len() < self.len))
+    }
+
+    /// Moves on to a publisher that has a request and no turn to sit out.
+    fn advance_round(&mut self) {
+        let mut passed = 0;
+        while let Some(flow) = self.old.front().and_then(|publisher| self.flows.get_mut(publisher)) {
+            if flow.deficit >= self.quantum {
+                flow.deficit -= self.quantum;
+                self.old.rotate_left(1);
+                passed += 1;
+            } else if flow.requests.is_empty() {
+                self.old.pop_front().and_then(|idle| self.flows.remove(&idle));
+            } else {
+                return;
+            }
+            // The rounds that everybody would sit out pass at once.
+            if passed >= self.old.len() {
+                let rounds = self.flows.values().map(|flow| flow.deficit / self.quantum).min().unwrap_or(0);
+                self.flows.values_mut().for_each(|flow| flow.deficit -= rounds * self.quantum);
+                passed = 0;
+            }
+        }
     }
 
     /// Takes that request.
@@ -113,7 +145,9 @@ impl<T: Waiting> Turns<T> {
         let request = flow.requests.pop_front()?;
         (flow.weight, self.len) = (flow.weight - request.weight(), self.len - 1);
         if request.is_batch() {
-            let publisher = list.pop_front()?;
+            let (publisher, overdrawn) = (list.pop_front()?, request.bytes().saturating_sub(self.quantum));
+            self.flows.get_mut(&publisher)?.deficit += overdrawn;
+            self.run.1 = self.run.1.saturating_sub(if is_pooled { overdrawn / self.quantum } else { 0 });
             self.old.push_back(publisher);
         }
         Some(request)
@@ -181,12 +215,17 @@ mod tests {
             1
         }
 
+        /// Ten turns' worth, if it starts with a capital.
+        fn bytes(&self) -> usize {
+            if self.starts_with(char::is_uppercase) { 10 } else { 1 }
+        }
+
         fn is_batch(&self) -> bool {
             !self.ends_with('?')
         }
 
         fn is_small(&self) -> bool {
-            self.is_batch()
+            self.is_batch() && self.bytes() == 1
         }
     }
 
@@ -234,6 +273,27 @@ mod tests {
         (0..500).for_each(|_| push(turns, "b"));
         let share = pop(turns, 500).matches('a').count();
         assert!((199..=301).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn a_large_batch_takes_as_many_turns_as_its_bytes_even_if_its_publisher_waits_for_each() {
+        let turns = &mut Turns::default();
+        (0..100).for_each(|_| push(turns, "A b"));
+        assert_eq!(pop(turns, 66).matches('A').count(), 6);
+        let turns = &mut Turns::default();
+        (0..100).for_each(|_| push(turns, "b"));
+        push(turns, "A");
+        let mut large = 0;
+        for _ in 0..66 {
+            if turns.pop() == Some("A") {
+                large += 1;
+                push(turns, "A");
+            }
+        }
+        assert_eq!(large, 6);
+        // Nobody sits out a turn that no other wants.
+        push(turns, "A A");
+        assert_eq!(pop(turns, 99).matches('A').count(), 3);
     }
 
     #[test]

@@ -127,8 +127,8 @@ fn a_flood_is_held_to_the_declared_rate_and_overflows_in_order() {
         .map(|request| world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: tiny(request) }))
         .collect();
     world.run(ms(5000));
-    // 200 a second are declared. A fifth more is slack, and 32 are the burst.
-    assert!((1200..=1235).contains(&world.checker.released.len()), "{}", world.checker.released.len());
+    // 200 a second are declared. A fifth more is slack, and it may run ahead by 400.
+    assert!((1595..=1603).contains(&world.checker.released.len()), "{}", world.checker.released.len());
     assert!(!world.answers.contains_key(&tickets[2000]));
     assert_not_sent(outcome(world.answers.remove(&tickets[8999]).unwrap()), "queue is full", true);
 }
@@ -142,7 +142,8 @@ fn large_batches_are_held_to_the_declared_bytes() {
         world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
     }
     world.run(ms(5000));
-    assert!((120..=125).contains(&world.checker.released.len()), "{}", world.checker.released.len());
+    // The declared bytes are 20 of these a second, so it may run ahead by 40.
+    assert!((158..=162).contains(&world.checker.released.len()), "{}", world.checker.released.len());
 }
 
 #[test]
@@ -385,6 +386,15 @@ fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
         let world = &mut World::new(1, 3);
         world.order(|stream| (stream.rate, stream.batch_bytes) = (rate, 48_000));
         offer(world, SOURCE, publish("first", 1));
+        // The source cannot hold enough of the jobs to outlast 2 s of running ahead, so tiny batches use that up first.
+        let ahead = (2 * u64::from(rate)).saturating_sub(32);
+        for request in 1..=ahead {
+            let publish = Publish { payload: Bytes::from_static(b"x"), ..publish("tiny", request) };
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+        }
+        while world.extent(SOURCE).unwrap().next < 2 + ahead {
+            world.run(ms(1));
+        }
         let payload = Bytes::from(vec![7; 48_000]);
         for (job, request) in
             (0..jobs).flat_map(|job| (1..=600 / jobs.min(20)).map(move |request| (job, request)))
@@ -400,7 +410,7 @@ fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
             assert!(matches!(offer(world, SOURCE, publish(command, 1)), Outcome::Committed(_)));
             assert!(world.now.since(began) <= ms(50), "{:?} at {rate} beside {jobs}", world.now.since(began));
         }
-        assert!(world.extent(SOURCE).unwrap().next < 600, "the jobs ended too soon");
+        assert!(world.extent(SOURCE).unwrap().next < 600 + ahead, "the jobs ended too soon");
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_plan::{Dealer, Leeway};
+use rankcast_plan::{Dealer, Leeway, Room};
 use rankcast_topology::{Mesh, NodeId, Role};
 use rankcast_wire::{Epoch, Time};
 
@@ -20,7 +20,7 @@ const SPREAD: Duration = Duration::from_micros(150);
 /// Plans that have been signed and sent out.
 pub struct Rota {
     pub dealer: Dealer,
-    pub fill_permille: u16,
+    pub room: Room,
     pub largest_flight: usize,
     pub leeway: Leeway,
 }

@@ -3,7 +3,7 @@
 use rankcast_carry::Sender;
 use rankcast_log::Writer;
 use rankcast_order::Writing;
-use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
+use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan, Room};
 use rankcast_topology::{StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, earliest};
 
@@ -84,16 +84,14 @@ impl Source {
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
     fn sign_plan(&mut self, out: &mut Outbox) {
         let (Some(epoch), Some((drafts, signed_in))) = (self.writer.epoch(), &mut self.draft) else { return };
-        let Some(first) = drafts.first().filter(|draft| draft.topology == self.me.mesh.hash()) else {
-            return;
-        };
-        if signed_in.replace(epoch) == Some(epoch) {
+        let is_current = drafts.first().is_some_and(|draft| draft.topology == self.me.mesh.hash());
+        if !is_current || signed_in.replace(epoch) == Some(epoch) {
             return;
         }
         self.plans_signed += 1;
         let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
         let leeway = Leeway::of(drafts, &self.me.mesh);
-        let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
+        let (room, largest_flight) = (Room::of(drafts, &self.me.mesh), largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
             let draft = draft.packed();
@@ -102,7 +100,7 @@ impl Source {
             self.plans.publish(BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
-            let rota = Rota { dealer, fill_permille, largest_flight, leeway };
+            let rota = Rota { dealer, room, largest_flight, leeway };
             self.changeover.offer(rota, (self.me.node, epoch), &self.me.mesh, out.now);
         }
     }
@@ -195,7 +193,7 @@ impl Machine for Source {
         }
         self.sign_plan(io);
         if let Some(rota) = self.changeover.take(io.now) {
-            self.writer.set_fill(rota.fill_permille, rota.largest_flight);
+            self.writer.set_room(rota.room, rota.largest_flight);
             self.writer.set_leeway(rota.leeway);
             self.writer.set_plan(rota.dealer, io);
         }
