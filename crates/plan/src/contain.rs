@@ -106,6 +106,14 @@ impl Containment {
         self.taints[stage] == Taint::Clean
     }
 
+    /// Whether it rules out [narrow flights](crate::Plan::suits_narrow_flights) in its layout.
+    pub fn widens_flights(&self, layout: &Layout) -> bool {
+        let widens = |(duty, stage): (&Duty, &Stage)| {
+            *duty == Duty::Copy || *duty == Duty::Decode && stage.feeds.len() > 1
+        };
+        self.duties.iter().zip(&layout.stages).any(widens)
+    }
+
     pub fn copies(&self, stage: usize) -> bool {
         self.duties[stage] == Duty::Copy
     }

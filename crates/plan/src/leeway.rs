@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use rankcast_topology::{Topology, USUAL_WITHIN_MS};
 
-use crate::{Feed, Plan};
+use crate::{
+    Feed, Plan,
+    tariff::{Carriage, Tariff},
+};
 
 /// Of each millisecond of a stream's `within_ms`, what the forecast may use. The rest is for busy processors and disks.
 const FORESEEN: Duration = Duration::from_micros(720);
@@ -47,7 +50,7 @@ impl Leeway {
         let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
         Self {
             ample: (AMPLE_BATCHES * within_ms / USUAL_WITHIN_MS) as usize,
-            narrow: plans.iter().all(Plan::suits_narrow_flights),
+            narrow: plans.iter().all(|plan| plan.suits_narrow_flights(topology)),
             slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
             per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
         }
@@ -63,6 +66,8 @@ pub struct Room {
     pub are_links_capped: bool,
     /// The share of the fullest node, if all declare their cores.
     pub fullest_node: Option<f64>,
+    /// On a stream of small batches: what each costs a link beside its length, as so many more bytes.
+    pub overhead_bytes: Option<f64>,
 }
 
 impl Room {
@@ -79,7 +84,19 @@ impl Room {
             };
             plan.feeds().all(|feed| feed.link.is_none_or(|link| capacity(feed, link).is_some()))
         };
+        let overhead = |plan: &Plan| {
+            let (link, feed) =
+                plan.feeds().find_map(|feed| Some((topology.links.get(&feed.link?)?, feed)))?;
+            let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
+            let tariff = if plans.iter().all(|plan| plan.suits_narrow_flights(topology)) {
+                tariff
+            } else {
+                tariff.wide()
+            };
+            tariff.overhead(&Carriage::of(link, feed, 1))
+        };
         Self {
+            overhead_bytes: plans.first().and_then(overhead),
             fullest_link: plans.first().map_or(0.0, |plan| f64::from(plan.fill_permille) / 1000.0),
             are_links_capped: plans.iter().all(is_capped),
             fullest_node: None,

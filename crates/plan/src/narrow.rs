@@ -34,12 +34,16 @@ pub fn narrowness(topology: &Topology, code: Code) -> Option<usize> {
 }
 
 impl Plan {
-    /// Whether narrow flights are as safe under it as others. Stages that decode or copy count on the full widths.
+    /// Whether narrow flights are as safe under it as others. Stages that copy count on the full widths. So do those that
+    /// decode several feeds, as one that fails passes on k − 1 packets, which must carry each parent's trail.
     /// But nobody counts on a standby that decodes.
-    pub fn suits_narrow_flights(&self) -> bool {
+    pub fn suits_narrow_flights(&self, topology: &Topology) -> bool {
+        let is_single =
+            |stage: &Stage| topology.format >= Format::Seven && Feed::usual(&stage.feeds).count() == 1;
         let usual = self.feeds().filter(|feed| !feed.is_dormant());
         let mut parents = usual.filter_map(|feed| self.stages.get(usize::from(feed.parent)));
-        self.extensions.copiers.is_empty() && parents.all(|stage| stage.need != Stage::DECODE)
+        self.extensions.copiers.is_empty()
+            && parents.all(|stage| stage.need != Stage::DECODE || is_single(stage))
     }
 
     /// Scales a whole plan to a code, if that is narrow.
@@ -81,19 +85,19 @@ impl Scale {
         feed.flow = self.of(feed.flow.into()) as u8;
     }
 
+    /// How many packets a feed keeps, if it had so many for a flow.
+    pub fn slice(self, had: usize, flow: usize) -> usize {
+        let spares = had.saturating_sub(flow).min(SPARES);
+        had.min(if flow == 0 { self.of(had) + SPARES } else { self.of(flow) + spares })
+    }
+
     fn of(self, packets: usize) -> usize {
         (packets * self.narrow).div_ceil(self.full).min(self.narrow)
     }
 
     /// Each slice keeps its first packets, so slices that were apart stay so.
     fn kept(self, (packets, flow): &Slice) -> Range<u8> {
-        let (had, flow) = (packets.len(), usize::from(*flow));
-        let len = if flow == 0 {
-            self.of(had) + SPARES
-        } else {
-            self.of(flow) + had.saturating_sub(flow).min(SPARES)
-        };
-        packets.start..packets.start + len.min(had) as u8
+        packets.start..packets.start + self.slice(packets.len(), usize::from(*flow)) as u8
     }
 
     /// How many of the packets before this one any slice keeps. The slices are sorted by their starts.

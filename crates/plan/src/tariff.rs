@@ -1,8 +1,8 @@
 //! What a feed costs on the wire, every overhead counted.
 
-use rankcast_topology::{BundledFlight, Link, LinkId, NodeId, RECORD_BYTES, Stream, Topology};
+use rankcast_topology::{BundledFlight, Format, Link, LinkId, NodeId, RECORD_BYTES, Stream, Topology};
 
-use crate::{Feed, Loss, TopUps};
+use crate::{Feed, Loss, TopUps, cheapest_code, narrow::Scale};
 
 /// The most packets in one feed's slice. A link that needs more is narrow, whatever its capacity.
 const MOST_SLICE: usize = 200;
@@ -20,6 +20,11 @@ const STATEMENT: (usize, usize) = (140, 46);
 pub(crate) const LEAF: usize = 32;
 /// Hashes that tie a slice's leaves to the root.
 pub(crate) const OPENING: usize = 8;
+/// The same for a narrow flight, whose tree is small, and the shards of parity that its frames are cut for.
+const NARROW_OPENING: usize = 2;
+const NARROW_PARITY: f64 = 3.0;
+/// Packets grow in steps of 51 B. Batches whose mean is the declared length may on average take half a step more.
+const HALF_A_STEP: usize = 25;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
 /// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
@@ -40,6 +45,8 @@ pub struct Tariff {
     pub n: usize,
     packet_len: usize,
     batch_bytes: f64,
+    /// If a usual flight is [narrow](crate::cheapest_code): its scale, and the length of its packets.
+    narrow: Option<(Scale, usize)>,
 }
 
 /// What the cost depends on in one direction of a link.
@@ -103,7 +110,28 @@ impl Tariff {
         let BundledFlight { batches: flight, generations, generation_bytes } =
             topology.bundled_flight(stream, rate as u32).unwrap_or(alone);
         let (n, packet_len) = (topology.code.n(), topology.code.packet_len(generation_bytes));
-        Self { rate, flight, generations, n, packet_len, batch_bytes: stream.batch_bytes.into() }
+        let code = cheapest_code(topology.code, std::iter::repeat_n(generation_bytes, generations));
+        // All sources must divide links alike, and those of release 0.6.0 take every flight to be wide.
+        let narrow = Scale::new(topology, code).filter(|_| topology.format >= Format::Seven);
+        let narrow = narrow.map(|scale| (scale, code.packet_len(generation_bytes) + HALF_A_STEP));
+        Self { rate, flight, generations, n, packet_len, batch_bytes: stream.batch_bytes.into(), narrow }
+    }
+
+    /// The same traffic under a plan that allows no narrow flight.
+    pub fn wide(self) -> Self {
+        Self { narrow: None, ..self }
+    }
+
+    /// Whether it counts on narrow flights.
+    pub(crate) fn is_narrow(&self) -> bool {
+        self.narrow.is_some()
+    }
+
+    /// If batches are small: the bytes that stand for what any batch costs a link, beside twice its length.
+    pub(crate) fn overhead(&self, carriage: &Carriage) -> Option<f64> {
+        let each = self.bytes(self.n, carriage) / self.rate;
+        let is_small = self.is_narrow() || self.generations < self.flight;
+        is_small.then(|| (each / 2.0 - self.batch_bytes).max(RECORD_BYTES as f64))
     }
 
     /// What each packet of a feed's slice comes to in a usual flight.
@@ -121,21 +149,41 @@ impl Tariff {
 
     /// The bytes a second of a feed, IP headers included.
     pub fn bytes(&self, flow: usize, carriage: &Carriage) -> f64 {
-        let Carriage { loss, top_ups, trail, max_frame, envelope } = *carriage;
         let packets = carriage.slice(flow);
+        let flight = match self.narrow {
+            Some((scale, len)) => self.narrow_flight(scale.slice(packets, flow), len, carriage),
+            None => self.wide_flight(packets, carriage),
+        };
+        let resent = (RESENT * carriage.loss.odds()).min(1.0 / TopUps::QUOTA as f64);
+        flight as f64 * self.rate / self.flight as f64 * (1.0 + if carriage.top_ups { resent } else { 0.0 })
+    }
+
+    /// A flight's header, its trail, and so many hashes for each generation.
+    fn evidence(&self, hashes: usize, trail: usize) -> usize {
+        HEADER.0 + trail * STATEMENT.0 + self.generations * (HEADER.1 + trail * STATEMENT.1 + hashes * LEAF)
+    }
+
+    /// Its packets end its manifest, which is cut into the shards at which it and its parity take the least.
+    fn narrow_flight(&self, packets: usize, packet_len: usize, carriage: &Carriage) -> usize {
+        let len =
+            self.evidence(packets + NARROW_OPENING, carriage.trail) + self.generations * packets * packet_len;
+        let heads = SHARD_HEAD + carriage.envelope;
+        let cheapest = (NARROW_PARITY * len as f64 / heads as f64).sqrt() as usize;
+        let shards = cheapest.max(len.div_ceil(carriage.max_frame - SHARD_HEAD));
+        carriage.with_parity(shards) * (len.div_ceil(shards) + heads)
+    }
+
+    fn wide_flight(&self, packets: usize, carriage: &Carriage) -> usize {
+        let Carriage { trail, max_frame, envelope, .. } = *carriage;
         let frames = packets.div_ceil((max_frame.saturating_sub(FRAME_HEAD) / self.packet_len).max(1));
         let frame_len = FRAME_HEAD + packets.div_ceil(frames) * self.packet_len;
         // A frame with several packets takes more than one spare with it, so such frames get parity.
         let frames = if frames < packets { carriage.with_parity(frames) } else { frames };
 
-        let evidence = HEADER.0
-            + trail * STATEMENT.0
-            + self.generations * (HEADER.1 + trail * STATEMENT.1 + (packets + OPENING) * LEAF);
+        let evidence = self.evidence(packets + OPENING, trail);
         let shard_len = frame_len.max(700);
         let shards = carriage.with_parity(evidence.div_ceil(shard_len - SHARD_HEAD));
-        let flight = self.generations * frames * (frame_len + envelope) + shards * (shard_len + envelope);
-        let resent = if top_ups { (RESENT * loss.odds()).min(1.0 / TopUps::QUOTA as f64) } else { 0.0 };
-        flight as f64 * self.rate / self.flight as f64 * (1.0 + resent)
+        self.generations * frames * (frame_len + envelope) + shards * (shard_len + envelope)
     }
 
     /// How many statements take as much room as so many more bytes in each generation.

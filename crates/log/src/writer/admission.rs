@@ -126,7 +126,7 @@ impl Admission {
         self.room = room.unwrap_or(self.room);
         let (rate, usual) = (f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
         (self.usual, self.gap_us) = (usual as u32, 1e6 / rate);
-        let Room { fullest_link, are_links_capped, fullest_node } = self.room;
+        let Room { fullest_link, are_links_capped, fullest_node, overhead_bytes } = self.room;
         let (links, nodes) = ((MOST_FILL / fullest_link).max(1.0), fullest_node.map(|fill| MOST_FILL / fill));
         let declared = nodes.zip(topology.keepers_headroom(id)).filter(|_| are_links_capped);
         let lasting = declared.map_or(SLACK, |(nodes, keepers)| nodes.min(links).min(SLACK * keepers));
@@ -141,7 +141,11 @@ impl Admission {
         (self.batches.batch_us, self.batches.burst_us) = (batch_us, (ahead * batch_us) as u64);
         self.bytes.price(batch_us, (usual, 0.0), ahead.max(least_bytes as f64 / usual) * batch_us);
         self.peak.price(self.gap_us / peak, (usual, OVERHEAD_BYTES), (burst * self.gap_us / peak).max(1.0));
-        self.wire.price(self.gap_us / links, (usual, OVERHEAD_BYTES), MOST_QUEUE_US);
+        self.wire.price(
+            self.gap_us / links,
+            (usual, overhead_bytes.unwrap_or(OVERHEAD_BYTES)),
+            MOST_QUEUE_US,
+        );
     }
 
     /// The declared length of a batch.
@@ -286,7 +290,8 @@ mod tests {
 
     #[test]
     fn it_borrows_for_good_only_what_links_nodes_and_disks_all_declare() {
-        let ample = Room { fullest_link: 0.1, are_links_capped: true, fullest_node: Some(0.1) };
+        let ample =
+            Room { fullest_link: 0.1, are_links_capped: true, fullest_node: Some(0.1), overhead_bytes: None };
         // The retention time takes 5,357 MB.
         for (keep_mb, room, expected) in [
             (Some(50_000), ample, 2000),
@@ -313,7 +318,7 @@ mod tests {
     fn a_stream_of_commands_carries_a_file_at_once_only_over_links_that_have_the_room() {
         let taken = |fullest_link, are_links_capped| {
             let mut admission =
-                admission(20, 200, None, Room { fullest_link, are_links_capped, fullest_node: None });
+                admission(20, 200, None, Room { fullest_link, are_links_capped, ..Room::default() });
             let mut now = Time(1);
             let goes = |_: &u32| {
                 now = now.max(admission.opens());

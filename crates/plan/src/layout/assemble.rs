@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Feed, Loss, Sink, Stage, StageId, TopUps,
     graph::{Vertex, WayId},
-    tariff::{Carriage, slice},
+    tariff::{Carriage, Tariff, slice},
 };
 
 /// What a wait allows for jitter and busy processors. It bites only when a parent falls silent.
@@ -208,7 +208,11 @@ impl Assembly<'_> {
 
 /// How long a flight may take to cross a busy way, top-ups included, if its feed takes so much of such a budget.
 pub fn busy_crossing(ground: &Ground, way: WayId, (bytes, budget): (f64, f64)) -> Duration {
-    let (footing, flight) = (&ground.footings[way], bytes / ground.tariff.rate * ground.tariff.flight as f64);
+    let (footing, tariff) = (&ground.footings[way], &ground.tariff);
+    // A stream of small batches has a larger flight now and then, and waits should not run out on that.
+    let whole = |tariff: &Tariff| tariff.bytes(tariff.n, &footing.carriage);
+    let bytes = if tariff.is_narrow() { bytes * whole(&tariff.wide()) / whole(tariff) } else { bytes };
+    let flight = bytes / tariff.rate * tariff.flight as f64;
     let topping_up =
         footing.top_ups.filter(|_| footing.carriage.top_ups).map_or(Duration::ZERO, TopUps::patience);
     seconds(2.0 * flight / budget.min(ground.graph.ways[way].capacity)) + topping_up

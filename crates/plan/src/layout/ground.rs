@@ -16,6 +16,8 @@ const CATCH_UP_PACE: f64 = 2.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Good,
+    /// Every byte on it is paid for.
+    Metered,
     Drained,
     /// It is suspect, or leads to a quarantined relay.
     Distrusted,
@@ -160,6 +162,8 @@ impl Footing {
             Standing::Distrusted
         } else if link.drained || topology.nodes[&head].drained {
             Standing::Drained
+        } else if topology.is_metered(way.link) {
+            Standing::Metered
         } else {
             Standing::Good
         };

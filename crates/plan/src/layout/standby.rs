@@ -76,7 +76,7 @@ impl Standbys<'_> {
 
     /// A way's use, if the layout has none for it, and its length.
     fn survey(&self, way: WayId) -> (Use, Length) {
-        let doubt = if self.ground.footings[way].standing == Standing::Good { 0 } else { DOUBTFUL };
+        let doubt = if self.ground.footings[way].standing <= Standing::Metered { 0 } else { DOUBTFUL };
         let length = self.ground.graph.ways[way].delay.as_micros() as Length + HOP + doubt;
         (if self.room(way) == self.ground.tariff.n { Use::Free } else { Use::Closed }, length)
     }

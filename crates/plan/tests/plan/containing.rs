@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use rankcast_plan::{Conditions, Plan, Stage};
-use rankcast_topology::{Mesh, PlanKind, Sample};
+use rankcast_topology::{Format, Mesh, PlanKind, Sample};
 
-use crate::meshes::{cap, narrow, only, plan, plan_under};
+use crate::{
+    judge::fullest,
+    meshes::{cap, narrow, only, plan, plan_under},
+};
 
 /// A link of so many Mbit/s carries a little over half of a stream of 30 batches a second.
 const HALF: f64 = 11.0;
@@ -48,6 +51,27 @@ fn duties_below_the_liar(sample: &Sample) -> [Vec<String>; 2] {
 fn a_child_that_gets_rank_n_decodes() {
     let sample = Sample::new().stream("s", &["liar"]).link("liar", "a").link("a", "b").receiver("x", &["b"]);
     assert_eq!(duties_below_the_liar(&sample), [vec!["a"], vec![]]);
+}
+
+/// The same halves, for commands of 100 B on links of so many Mbit/s.
+fn commands(links: &[[&str; 2]], mbit: f64) -> Mesh {
+    let mut sample = halves(links);
+    cap(&mut sample, mbit, links);
+    (sample.draft.format, sample.draft.streams[0].batch_bytes) = (Some(Format::Seven), 100);
+    sample.mesh()
+}
+
+#[test]
+fn a_liar_moves_no_link_to_flights_that_it_cannot_carry() {
+    let (chain, split) =
+        ([["liar", "a"], ["a", "x"]], [["liar", "a"], ["liar", "b"], ["a", "x"], ["b", "x"]]);
+    // Only wide flights can be copied, and these halves have no room for those.
+    for (mesh, decoders) in [(commands(&chain, 1.0), vec!["a"]), (commands(&split, 0.72), vec![])] {
+        let planning = plan_under(&mesh, &convicted(&mesh, "liar"));
+        assert_eq!(planning.unserved, []);
+        assert_eq!(duties(&mesh, only(&planning)), [decoders, vec![]]);
+        assert!(only(&planning).suits_narrow_flights(&mesh) && fullest(&mesh, &planning.plans) <= 0.9);
+    }
 }
 
 #[test]

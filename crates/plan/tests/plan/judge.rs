@@ -129,7 +129,7 @@ pub fn assert_sound(mesh: &Mesh, Planning { plans, unserved }: &Planning) {
 }
 
 fn assert_serves_narrow_flights(mesh: &Mesh, full: &Plan, unserved: &[Unserved]) {
-    for k in NARROW_K.into_iter().filter(|&k| k < mesh.code.k && full.suits_narrow_flights()) {
+    for k in NARROW_K.into_iter().filter(|&k| k < mesh.code.k && full.suits_narrow_flights(mesh)) {
         let (code, mut plan) = (Code { k, ..mesh.code }, full.clone());
         plan.narrow(mesh, code);
         for ((_, feed), (_, was)) in feeds(&plan).zip(feeds(full)) {
@@ -197,6 +197,7 @@ pub fn fullest(mesh: &Mesh, plans: &[Plan]) -> f64 {
     let mut loads = BTreeMap::new();
     for plan in plans {
         let (tariff, mut trails) = (Tariff::new(mesh, &mesh.streams[&plan.stream], 1.0), Vec::new());
+        let tariff = if plan.suits_narrow_flights(mesh) { tariff } else { tariff.wide() };
         for (id, stage) in plan.stages.iter().enumerate() {
             let above = Feed::usual(&stage.feeds).flat_map(|feed| &trails[usize::from(feed.parent)]);
             let trail: BTreeSet<usize> = above.copied().chain([id]).collect();

@@ -1,0 +1,57 @@
+//! Substations on leased and cellular lines.
+
+use rankcast_plan::report::Report;
+use rankcast_sim::Conditions;
+use rankcast_topology::{Format, Sample, draft::Capacity};
+
+use crate::rig::Rig;
+
+/// A stream of commands, and a substation with a line of 10 Mbit/s to each of two relays.
+fn two_lines(batch_bytes: u32, loss: f64) -> Sample {
+    let mut sample = Sample::new().stream("s", &["r1", "r2"]).receiver("x", &["r1", "r2"]);
+    (sample.draft.format, sample.draft.streams[0].rate) = (Some(Format::Seven), 50);
+    sample.draft.streams[0].batch_bytes = batch_bytes;
+    for link in sample.draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into())) {
+        (link.capacity_mbit, link.loss) = (Some(Capacity::Both(10.0)), loss);
+    }
+    sample
+}
+
+fn rig(sample: &Sample) -> Rig {
+    Rig { batch_bytes: sample.draft.streams[0].batch_bytes as usize, ..Rig::new(sample) }
+}
+
+#[test]
+fn the_plan_gives_small_commands_what_they_take_of_a_line() {
+    for loss in [0.001, 0.01] {
+        for batch_bytes in [20, 100, 200, 1000, 5000] {
+            let sample = two_lines(batch_bytes, loss);
+            let loads = Report::new(&sample.mesh()).loads;
+            let planned: f64 = loads.iter().filter(|load| load.to == "x").map(|load| load.mbit).sum();
+            let mut rig = rig(&sample);
+            let sent = 8e-6 * rig.traffic("r1", "x").max(rig.traffic("r2", "x")) as f64;
+            assert!((sent..1.3 * sent).contains(&planned), "{batch_bytes} B at {loss}: {planned} for {sent}");
+        }
+    }
+}
+
+#[test]
+fn a_metered_line_carries_the_feed_only_while_the_other_cannot() {
+    let mut sample = two_lines(200, 0.001);
+    // It is the quicker one too.
+    for link in sample.draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into())) {
+        link.metered = link.ends.contains(&"r2".into());
+        link.delay_ms = if link.metered { 1.0 } else { 5.0 };
+    }
+    let mut rig = rig(&sample);
+    let feed = rig.traffic("r1", "x");
+    let uses_metered = |rig: &mut Rig, loss| {
+        rig.set("r1", "x", Conditions { loss, ..Conditions::default() });
+        rig.load(10_000);
+        let sent = rig.traffic("r2", "x");
+        assert!(sent < feed / 8 || sent > feed * 3 / 4, "{sent} of {feed}");
+        sent > feed / 2
+    };
+    assert_eq!([0.0, 1.0, 0.0].map(|loss| uses_metered(&mut rig, loss)), [false, true, false]);
+    rig.drain();
+}
