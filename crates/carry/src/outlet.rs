@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rankcast_evidence::{Emission, Terms};
+use rankcast_evidence::{Emission, PlainCopy, Terms};
 use rankcast_plan::{Feed, StageId};
 use rankcast_topology::{Buffer, Hash, LinkId, NodeId, SecretKey};
 use rankcast_wire::{Budget, Identity, Outbox};
@@ -37,6 +37,8 @@ pub struct Emitted {
     pub emission: Emission,
     pub sheets: Vec<Sheet>,
     pub ahead: Option<Ahead>,
+    /// The generations that it has decoded, if any child takes copies.
+    pub copy: Option<PlainCopy>,
 }
 
 impl Emitted {
@@ -114,7 +116,10 @@ impl Outlet {
             let Some((&id, link)) = feed.link.and_then(|link| mesh.links.get_key_value(&link)) else {
                 continue;
             };
-            let kind = (&feed.packets, Framing::new(link, feed), emitted.unsent(feed).len());
+            if feed.has_copies() && emitted.copy.is_none() {
+                continue;
+            }
+            let kind = (feed.sent(), Framing::new(link, feed), emitted.unsent(feed).len());
             let shared =
                 parcels.iter().find(|(other, ..)| *other == kind).map(|(_, packed, _)| Arc::clone(packed));
             let packed = shared.unwrap_or_else(|| Arc::new(parcel(terms, feed, emitted, kind.1)));
@@ -160,5 +165,10 @@ fn label(terms: &Terms, feed: &Feed, generations: Generations, framing: Framing)
 
 fn parcel(terms: &Terms, feed: &Feed, emitted: &Emitted, framing: Framing) -> Packed {
     let label = label(terms, feed, emitted.generations(), framing);
+    if let Some(copy) = emitted.copy.as_ref().filter(|_| feed.has_copies()) {
+        let generations = Generations::from_iter(copy.generations.iter().map(|&(at, _)| at)).0;
+        let label = Label { generations, packets: feed.sent(), max_frame: Label::INLINE, ..label };
+        return pack(emitted.serial, &label, &copy.to_bytes(), &[], framing);
+    }
     pack(emitted.serial, &label, &emitted.emission.voucher(&feed.packets), emitted.unsent(feed), framing)
 }

@@ -59,6 +59,13 @@ pub struct OwnStage {
     pub dormant: Vec<Dormant>,
 }
 
+impl OwnStage {
+    /// Whether it must decode, for a child that takes signed copies.
+    pub fn sends_copies(&self) -> bool {
+        self.children.iter().any(Feed::has_copies)
+    }
+}
+
 impl Route {
     pub fn new(plan: BoundPlan, node: NodeId) -> Self {
         let micros = |wait: u32| Duration::from_micros(wait.into());

@@ -179,7 +179,7 @@ impl Sender {
                 },
             ));
         }
-        let emitted = Emitted { serial, emission: emitter.sign()?, sheets, ahead: None };
+        let emitted = Emitted { serial, emission: emitter.sign()?, sheets, ahead: None, copy: None };
         Some(Prepared { terms, emitted, serials })
     }
 }

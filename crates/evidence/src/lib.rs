@@ -12,6 +12,7 @@ pub mod craft;
 pub mod fetch;
 mod leaves;
 mod live;
+mod plain;
 mod proof;
 mod statement;
 mod step;
@@ -25,6 +26,7 @@ pub use copy::Copied;
 pub use fetch::{Sent, Witness};
 pub use leaves::emission_root;
 pub use live::{Emission, Emitter, Flaw, Intake, Mix, Tentative, Trail, Voucher};
+pub use plain::{Checked, PlainCopy};
 pub use proof::{
     BadFile, Cited, Conviction, MAX_PROOF_BYTES, MAX_PROOF_FILE_BYTES, Offence, Proof, ProofFile, Unproven,
 };

@@ -33,6 +33,8 @@ pub struct Leeway {
     pub per_batch: Duration,
     /// A flight of so many batches lingers no longer.
     pub ample: usize,
+    /// The least time from one flight to the next.
+    pub gap: Duration,
 }
 
 impl Leeway {
@@ -48,7 +50,12 @@ impl Leeway {
             )
         };
         let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
+        let gap = |plan: &Plan| {
+            let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
+            plan.feeds().any(Feed::has_copies).then(|| Duration::from_secs_f64(tariff.copy_gap()))
+        };
         Self {
+            gap: plans.iter().filter_map(gap).max().unwrap_or_default(),
             ample: (AMPLE_BATCHES * within_ms / USUAL_WITHIN_MS) as usize,
             narrow: plans.iter().all(|plan| plan.suits_narrow_flights(topology)),
             slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
@@ -85,8 +92,9 @@ impl Room {
             plan.feeds().all(|feed| feed.link.is_none_or(|link| capacity(feed, link).is_some()))
         };
         let overhead = |plan: &Plan| {
-            let (link, feed) =
-                plan.feeds().find_map(|feed| Some((topology.links.get(&feed.link?)?, feed)))?;
+            // A large batch costs a feed of copies the most, beside a usual one.
+            let mut feeds = plan.feeds().filter(|feed| feed.has_copies()).chain(plan.feeds());
+            let (link, feed) = feeds.find_map(|feed| Some((topology.links.get(&feed.link?)?, feed)))?;
             let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
             let tariff = if plans.iter().all(|plan| plan.suits_narrow_flights(topology)) {
                 tariff

@@ -203,6 +203,17 @@ impl Feed {
         self.packets.len() == usize::from(self.flow) + Self::SPARES_WITH_TOP_UPS
     }
 
+    /// From topology format 7: whether its parent decodes, and sends signed copies of the batches in place of packets. No
+    /// other feed is without a spare.
+    pub fn has_copies(&self) -> bool {
+        !self.is_dormant() && self.packets.len() == usize::from(self.flow)
+    }
+
+    /// The packets that cross its link.
+    pub fn sent(&self) -> Range<u8> {
+        if self.has_copies() { 0..0 } else { self.packets.clone() }
+    }
+
     /// About how many bytes tie one generation of its slice to the parent's root.
     pub fn opening_bytes(&self) -> usize {
         (self.packets.len() + OPENING) * LEAF

@@ -1,6 +1,8 @@
 //! What a feed costs on the wire, every overhead counted.
 
-use rankcast_topology::{BundledFlight, Format, Link, LinkId, NodeId, RECORD_BYTES, Stream, Topology};
+use rankcast_topology::{
+    BundledFlight, Format, Link, LinkId, MAX_BUNDLED_BYTES, NodeId, RECORD_BYTES, Stream, Topology,
+};
 
 use crate::{Feed, Loss, TopUps, cheapest_code, narrow::Scale};
 
@@ -25,6 +27,8 @@ const NARROW_OPENING: usize = 2;
 const NARROW_PARITY: f64 = 3.0;
 /// Packets grow in steps of 51 B. Batches whose mean is the declared length may on average take half a step more.
 const HALF_A_STEP: usize = 25;
+/// Under a plan with signed copies, flights are so many parts of `within_ms` apart, as each costs a line a header and parity.
+const COPY_GAP: f64 = 0.25;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
 /// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
@@ -47,6 +51,8 @@ pub struct Tariff {
     batch_bytes: f64,
     /// If a usual flight is [narrow](crate::cheapest_code): its scale, and the length of its packets.
     narrow: Option<(Scale, usize)>,
+    /// If its batches are small enough to go as signed copies: the least gap between flights then, in seconds.
+    copy_gap: Option<f64>,
 }
 
 /// What the cost depends on in one direction of a link.
@@ -56,6 +62,8 @@ pub struct Carriage {
     pub loss: Loss,
     /// Whether top-ups cover it, in place of spares and parity.
     pub top_ups: bool,
+    /// See [`Feed::has_copies`]. Copies have parity, so `top_ups` then holds only for if they are given up.
+    pub copies: bool,
     /// The statements in its parent's trail.
     pub trail: usize,
     max_frame: usize,
@@ -67,12 +75,19 @@ impl Carriage {
     /// With spares for `loss`, at a link's MTU.
     pub fn new(link: &Link, loss: Loss, trail: usize) -> Self {
         let max_frame = link.max_frame();
-        Self { loss, top_ups: false, trail, max_frame, envelope: usize::from(link.mtu) - max_frame }
+        Self {
+            loss,
+            top_ups: false,
+            copies: false,
+            trail,
+            max_frame,
+            envelope: usize::from(link.mtu) - max_frame,
+        }
     }
 
     /// That of a plan's feed.
     pub fn of(link: &Link, feed: &Feed, trail: usize) -> Self {
-        Self { top_ups: feed.has_top_ups(), ..Self::new(link, feed.loss, trail) }
+        Self { top_ups: feed.has_top_ups(), copies: feed.has_copies(), ..Self::new(link, feed.loss, trail) }
     }
 
     /// What plans choose for the frames that `from` sends over a link, while it has room. Spares cost no time,
@@ -82,19 +97,36 @@ impl Carriage {
         Self { top_ups, ..Self::new(&topology.links[&link], loss, trail) }
     }
 
+    /// The same link with signed copies, whose parity is for `loss`.
+    pub(crate) fn of_copies(self, loss: Loss) -> Self {
+        Self { loss, top_ups: false, copies: true, ..self }
+    }
+
     /// The packets that a feed holds so that `flow` of them arrive.
     pub fn slice(&self, flow: usize) -> usize {
-        if self.top_ups { flow + Feed::SPARES_WITH_TOP_UPS } else { slice(flow, self.loss) }
+        match self {
+            Self { copies: true, .. } => flow,
+            Self { top_ups: true, .. } => flow + Feed::SPARES_WITH_TOP_UPS,
+            _ => slice(flow, self.loss),
+        }
     }
 
     fn with_parity(&self, frames: usize) -> usize {
-        if self.top_ups { frames } else { slice(frames, self.loss) }
+        if self.top_ups && !self.copies { frames } else { slice(frames, self.loss) }
     }
 }
 
 /// `flow` packets and their spares.
 pub fn slice(flow: usize, loss: Loss) -> usize {
     flow + loss.spares(flow)
+}
+
+/// What a manifest takes that holds a whole parcel. It is cut into the shards at which it and its parity take the least.
+fn inline(len: usize, carriage: &Carriage) -> usize {
+    let heads = SHARD_HEAD + carriage.envelope;
+    let cheapest = (NARROW_PARITY * len as f64 / heads as f64).sqrt() as usize;
+    let shards = cheapest.max(len.div_ceil(carriage.max_frame - SHARD_HEAD));
+    carriage.with_parity(shards) * (len.div_ceil(shards) + heads)
 }
 
 impl Tariff {
@@ -114,7 +146,20 @@ impl Tariff {
         // All sources must divide links alike, and those of release 0.6.0 take every flight to be wide.
         let narrow = Scale::new(topology, code).filter(|_| topology.format >= Format::Seven);
         let narrow = narrow.map(|scale| (scale, code.packet_len(generation_bytes) + HALF_A_STEP));
-        Self { rate, flight, generations, n, packet_len, batch_bytes: stream.batch_bytes.into(), narrow }
+        let is_small = topology.format >= Format::Seven && stream.batch_bytes as usize <= MAX_BUNDLED_BYTES;
+        let id = topology.streams.iter().find(|(_, it)| it.name == stream.name).map(|(&id, _)| id);
+        let copy_gap =
+            id.filter(|_| is_small).map(|id| COPY_GAP * f64::from(topology.within_ms(id)) / 1000.0);
+        Self {
+            rate,
+            flight,
+            generations,
+            n,
+            packet_len,
+            batch_bytes: stream.batch_bytes.into(),
+            narrow,
+            copy_gap,
+        }
     }
 
     /// The same traffic under a plan that allows no narrow flight.
@@ -127,10 +172,20 @@ impl Tariff {
         self.narrow.is_some()
     }
 
+    /// Whether a last hop may carry it as signed copies.
+    pub(crate) fn may_be_copied(&self) -> bool {
+        self.copy_gap.is_some()
+    }
+
+    /// The least gap between flights, in seconds, that the price of copies counts on.
+    pub(crate) fn copy_gap(&self) -> f64 {
+        self.copy_gap.filter(|gap| gap * self.rate > 1.0).unwrap_or(0.0)
+    }
+
     /// If batches are small: the bytes that stand for what any batch costs a link, beside twice its length.
     pub(crate) fn overhead(&self, carriage: &Carriage) -> Option<f64> {
         let each = self.bytes(self.n, carriage) / self.rate;
-        let is_small = self.is_narrow() || self.generations < self.flight;
+        let is_small = carriage.copies || self.is_narrow() || self.generations < self.flight;
         is_small.then(|| (each / 2.0 - self.batch_bytes).max(RECORD_BYTES as f64))
     }
 
@@ -149,6 +204,11 @@ impl Tariff {
 
     /// The bytes a second of a feed, IP headers included.
     pub fn bytes(&self, flow: usize, carriage: &Carriage) -> f64 {
+        if carriage.copies {
+            let batches = (self.rate * self.copy_gap()).max(1.0);
+            let payload = (batches * (self.batch_bytes + RECORD_BYTES as f64)) as usize;
+            return inline(self.evidence(0, 1) + payload, carriage) as f64 * self.rate / batches;
+        }
         let packets = carriage.slice(flow);
         let flight = match self.narrow {
             Some((scale, len)) => self.narrow_flight(scale.slice(packets, flow), len, carriage),
@@ -163,14 +223,10 @@ impl Tariff {
         HEADER.0 + trail * STATEMENT.0 + self.generations * (HEADER.1 + trail * STATEMENT.1 + hashes * LEAF)
     }
 
-    /// Its packets end its manifest, which is cut into the shards at which it and its parity take the least.
     fn narrow_flight(&self, packets: usize, packet_len: usize, carriage: &Carriage) -> usize {
         let len =
             self.evidence(packets + NARROW_OPENING, carriage.trail) + self.generations * packets * packet_len;
-        let heads = SHARD_HEAD + carriage.envelope;
-        let cheapest = (NARROW_PARITY * len as f64 / heads as f64).sqrt() as usize;
-        let shards = cheapest.max(len.div_ceil(carriage.max_frame - SHARD_HEAD));
-        carriage.with_parity(shards) * (len.div_ceil(shards) + heads)
+        inline(len, carriage)
     }
 
     fn wide_flight(&self, packets: usize, carriage: &Carriage) -> usize {

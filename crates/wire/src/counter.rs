@@ -101,6 +101,8 @@ counters! {
     AuditsSkipped "audits_skipped" "Audits passed over because others of the same kind used the budget",
     Inquiries "inquiries" "Relays downstream of a liar whose inputs were fetched to check them",
     EvidenceDropped "evidence_dropped" "Auditors' messages dropped because nobody had asked for them, or a link was over its quota",
+    SignedCopies "signed_copies" "Batches that reached this receiver as relays' signed copies",
+    FalseCopies "false_copies" "Generations in signed copies that failed their check against the source's signature",
 }
 
 /// A total for each [`Counter`].

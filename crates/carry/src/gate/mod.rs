@@ -526,6 +526,6 @@ impl Gate {
 /// The place in the route of the feed that a label claims to fill.
 fn feed_of(route: &Route, link: LinkId, label: &Label) -> Option<usize> {
     let claimed =
-        |feed: &Feed| (feed.parent, feed.link, &feed.packets) == (label.stage, Some(link), &label.packets);
+        |feed: &Feed| (feed.parent, feed.link, &feed.sent()) == (label.stage, Some(link), &label.packets);
     route.feeds.iter().position(claimed)
 }

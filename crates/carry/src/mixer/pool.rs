@@ -115,7 +115,7 @@ impl Pool {
         parent: (usize, Hash),
         packets: &[Packet],
     ) -> bool {
-        let is_plain = self.need == self.n && matches!(self.extra, Extra::Nothing);
+        let is_plain = self.need == self.n && matches!(self.extra, Extra::Nothing) && !stage.1.sends_copies();
         if is_plain && self.tentative.is_none() && self.intakes.is_empty() {
             self.tentative = premix(stage, generation, parent, packets);
         }
@@ -245,7 +245,8 @@ impl Pool {
     /// Mixes now if it can, while the packets are in the cache, and lets go of them. With several parents it waits, as one's
     /// trail may yet prove forged, and the others' packets would be needed again.
     pub fn mix_early(&mut self, terms: &Terms, stage: &OwnStage, generation: u8) {
-        if self.mixed.is_none() && self.intakes.len() == 1 && self.is_full() && !terms.decodes(stage.id) {
+        let decodes = terms.decodes(stage.id) || stage.sends_copies();
+        if self.mixed.is_none() && self.intakes.len() == 1 && self.is_full() && !decodes {
             self.mixed = self.mix(terms, stage, generation);
             self.intakes[0].1.release();
         }

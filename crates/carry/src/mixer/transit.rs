@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
+use rankcast_evidence::{Emitter, Flaw, PlainCopy, Sent, Tainted, Terms};
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Outbox, Seq, Time};
+use rankcast_wire::{Counter, Generation, Outbox, Seq, Time};
 
 use super::{
     Noticed,
@@ -315,11 +315,14 @@ impl Transit {
         let plan = &self.route.stages[stage];
         let (mut drafts, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
         let mut keys = [&outlet.key].into_iter().chain(&outlet.former_key);
-        let mut emitter = keys.find_map(|key| Emitter::new(&self.terms, plan.id, key))?;
+        let (mut emitter, key) =
+            keys.find_map(|key| Some((Emitter::new(&self.terms, plan.id, key)?, key)))?;
+        let (is_copied, mut copies) = (plan.sends_copies(), Vec::new());
         // What was tallied while it was parked has been found clean.
-        let inspects =
-            ends_lies(plan, &self.route) && !self.terms.decodes(plan.id) && self.tallied.is_empty();
-        let mut note = |batch, rank| {
+        let inspects = (is_copied || ends_lies(plan, &self.route) && self.tallied.is_empty())
+            && !self.terms.decodes(plan.id);
+        let mut note = |batch: Generation, rank| {
+            copies.extend(is_copied.then(|| (batch.index() as u8, batch.payload().clone())));
             if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
                 let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
                 noticed.tainted.push(Tainted { terms, batch, rank, trails });
@@ -348,12 +351,14 @@ impl Transit {
             note(batch, rank);
         }
         let emission = emitter.sign()?;
+        let copy =
+            (!copies.is_empty()).then(|| PlainCopy::sign((self.terms.header().hash(), plan.id), copies, key));
         let ahead = self.cut_through[stage].finish(emission.statement());
         outlet.unsigned.credit(ahead.is_some().into());
         let next = || outlet.serials.next(self.route.plan.plan.turn.place, stage);
         let serial = ahead.as_ref().map_or_else(next, |ahead| ahead.serial);
         let sheets = drafts.iter_mut().map(|(generation, draft)| draft.number(serial, *generation)).collect();
-        Some((Emitted { serial, emission, sheets, ahead }, whole.into_iter().collect()))
+        Some((Emitted { serial, emission, sheets, ahead, copy }, whole.into_iter().collect()))
     }
 
     /// Counts an emission.

@@ -63,6 +63,9 @@ pub enum Offence {
     /// It signed for other packets than its inputs give.
     #[error("it signed for packets that are not the mix of its inputs")]
     FalseRoot,
+    /// It signed a copy of a batch that is not the source's.
+    #[error("it signed a copy of a batch that the source did not send")]
+    FalseCopy,
 }
 
 /// Why a proof convicts nobody. Drop it, and count it against the link that brought it.
@@ -115,9 +118,13 @@ impl Proof {
     pub(crate) fn judge(&self, terms: &Terms) -> Result<Conviction, Unproven> {
         let claim = Claim::read(self.statement.clone(), terms).map_err(|_| Unproven::Statement)?;
         let stage = claim.statement().stage;
-        let node = terms.stage(stage).filter(|_| stage > 0 && claim.is_genuine());
-        let node = node.ok_or(Unproven::Statement)?.node;
-        let (generation, offence) = self.offence(claim.statement(), terms)?;
+        let node = terms.stage(stage).filter(|_| stage > 0).ok_or(Unproven::Statement)?.node;
+        let (generation, offence) = if claim.is_genuine() {
+            self.offence(claim.statement(), terms)?
+        } else {
+            let spoiled = crate::plain::judge(&self.statement, terms).ok_or(Unproven::Statement)?;
+            (spoiled.ok_or(Unproven::Honest)?, Offence::FalseCopy)
+        };
         let (stream, seq) = (terms.header().stream, terms.header().seqs_of(generation).start);
         Ok(Conviction { node, key: claim.key(), stream, seq, offence })
     }

@@ -3,6 +3,7 @@
 mod accuse;
 mod choice;
 mod confess;
+mod copies;
 mod errors;
 mod parcels;
 mod repairs;

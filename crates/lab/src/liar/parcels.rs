@@ -18,6 +18,7 @@ use super::{
     Relay, Script, accuse,
     choice::Choices,
     confess::Confessions,
+    copies,
     errors::{Error, shape},
     vouchers,
 };
@@ -63,6 +64,17 @@ impl Parcels {
         }
         for parcels in emissions(relay, &out.io.actions).into_values() {
             let Some(emission) = Emission::of(relay, &parcels[0].parcel) else { continue };
+            let (copied, parcels): (Vec<_>, Vec<_>) =
+                parcels.into_iter().partition(|it| it.parcel.label.packets.is_empty());
+            for outgoing in copied {
+                for (lies, mut parcels) in self.decide(&emission, vec![outgoing], choices) {
+                    emission.falsify_copy(&lies, &mut parcels[0]);
+                    parcels.into_iter().for_each(|it| emission.send(it, &lies, &mut out.io.actions));
+                }
+            }
+            if parcels.is_empty() {
+                continue;
+            }
             let newest = parcels[0].parcel.packets.chunk_by(|a, b| a.generation == b.generation).next_back();
             let newest = newest.unwrap_or_default().iter().map(|packet| packet.bytes.clone()).collect();
             let voucher = parcels[0].parcel.voucher.clone();
@@ -223,6 +235,25 @@ impl<'a> Emission<'a> {
                 self.onward(statement.stage, parcels).into_iter().flatten().map(|link| mesh.link_name(link)),
             ),
         }
+    }
+
+    /// Every kind of lie is the same in a signed copy, but for whether the liar signs it.
+    fn falsify_copy(&self, lies: &Lies, Outgoing { link, parcel, .. }: &mut Outgoing) {
+        let (mesh, mut signs) = (&self.relay.me.mesh, true);
+        for &(generation, script) in lies {
+            let Script { liar, log } = &self.relay.scripts[script];
+            signs &= !LieKind::UNVOUCHED.contains(&liar.kind);
+            let (to, links) = (vec![self.relay.neighbour(*link).to_owned()], vec![mesh.link_name(*link)]);
+            let (stream, seq) = (mesh.stream_name(self.header.stream), self.seq(generation));
+            log.record(Lie { stream, seq, to, onward: links.clone(), links, covered: false });
+        }
+        copies::falsify(
+            self.relay,
+            &self.header,
+            parcel,
+            &Vec::from_iter(lies.iter().map(|lie| lie.0)),
+            signs,
+        );
     }
 
     /// A way that leaves by one of the parcels' links, and on which no relay could do without these packets.

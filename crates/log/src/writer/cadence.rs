@@ -116,10 +116,10 @@ impl Cadence {
         let Some(closed) = self.closed else { return Time(0) };
         // Its publisher may well be waiting for it before it offers another.
         if batches == 1 && self.uncommitted.is_none() {
-            return closed + self.loaded.min(FEW_GAP);
+            return closed + self.loaded.min(FEW_GAP).max(self.leeway.gap);
         }
         let least = if batches < FEW_BATCHES { FEW_GAP } else { LEAST_GAP };
-        closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded)
+        closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded).max(self.leeway.gap)
     }
 
     /// A flight of so many batches has closed, and `next` is the number after it.

@@ -162,7 +162,7 @@ impl Assembly<'_> {
         };
 
         let mut carriage: Carriage = footing.carriage;
-        carriage.trail = passage.trail.len();
+        (carriage.trail, carriage.top_ups) = (passage.trail.len(), carriage.top_ups && !carriage.copies);
         let bytes = tariff.bytes(leg.flow, &carriage);
         self.layout.loads[leg.way] += bytes;
         self.layout.topped_up.extend(carriage.top_ups.then_some(leg.way));

@@ -24,7 +24,7 @@ pub enum Standing {
     Down,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Footing {
     pub standing: Standing,
     /// The stream's share, in bytes a second.
@@ -69,8 +69,7 @@ impl<'a> Ground<'a> {
     ) -> Self {
         let footing = |at: WayId| {
             let is_usual = !conditions.bear_on((graph.ways[at].link, graph.nodes[graph.ways[at].head]));
-            let footing =
-                if is_usual { declared[at].clone() } else { Footing::new(topology, graph, at, conditions) };
+            let footing = if is_usual { declared[at] } else { Footing::new(topology, graph, at, conditions) };
             Footing { share: budget(at), budget: budget(at), ..footing }
         };
         let mut footings: Vec<_> = (0..graph.ways.len()).map(footing).collect();
@@ -98,6 +97,7 @@ impl<'a> Ground<'a> {
         });
         let mut ground =
             Self { graph, tariff, k: topology.code.k.into(), stream, source, receivers, footings };
+        ground.choose_copies(topology);
         ground.measure();
         ground
     }
@@ -108,7 +108,7 @@ impl<'a> Ground<'a> {
         let mut ground = self.clone();
         for ((footing, &bytes), load) in ground.footings.iter_mut().zip(tree).zip(loads) {
             footing.aside = bytes == 0.0;
-            if footing.budget > 0.0 {
+            if footing.budget > 0.0 && !footing.carriage.copies {
                 footing.budget = bytes + (footing.budget - load).max(0.0);
             }
         }

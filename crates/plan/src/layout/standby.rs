@@ -55,7 +55,7 @@ impl Standbys<'_> {
         }
 
         let gives = |way: WayId| stages[graph.ways[way].tail].filter(|_| posts[graph.ways[way].tail].gives);
-        for sink in &layout.sinks {
+        for sink in layout.sinks.iter().filter(|sink| !sink.feeds.iter().any(Feed::has_copies)) {
             let uplinks =
                 || graph.vertex(sink.node).into_iter().flat_map(|at| graph.inbound[at].iter().copied());
             if !uplinks().any(|way| dormant[way]) {
@@ -151,7 +151,8 @@ impl Standbys<'_> {
         }
         for sink in &layout.sinks {
             let Some(at) = graph.vertex(sink.node) else { continue };
-            posts[at] = Post { planned: Some(arrival(at, &sink.feeds, &emitted)), gives: false, takes: true };
+            let takes = !sink.feeds.iter().any(Feed::has_copies);
+            posts[at] = Post { planned: Some(arrival(at, &sink.feeds, &emitted)), gives: false, takes };
         }
         (posts, stages)
     }

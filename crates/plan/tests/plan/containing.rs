@@ -65,11 +65,15 @@ fn commands(links: &[[&str; 2]], mbit: f64) -> Mesh {
 fn a_liar_moves_no_link_to_flights_that_it_cannot_carry() {
     let (chain, split) =
         ([["liar", "a"], ["a", "x"]], [["liar", "a"], ["liar", "b"], ["a", "x"], ["b", "x"]]);
-    // Only wide flights can be copied, and these halves have no room for those.
-    for (mesh, decoders) in [(commands(&chain, 1.0), vec!["a"]), (commands(&split, 0.72), vec![])] {
+    // Stages copy the packets only of wide flights, and the narrowest halves have no room for those.
+    let cases =
+        [(&chain[..], 1.0, vec!["a"], 0), (&split, 0.62, vec![], 0), (&split, 0.72, vec!["a", "b"], 2)];
+    for (links, mbit, decoders, signed_copies) in cases {
+        let mesh = commands(links, mbit);
         let planning = plan_under(&mesh, &convicted(&mesh, "liar"));
         assert_eq!(planning.unserved, []);
         assert_eq!(duties(&mesh, only(&planning)), [decoders, vec![]]);
+        assert_eq!(only(&planning).sinks[0].feeds.iter().filter(|it| it.has_copies()).count(), signed_copies);
         assert!(only(&planning).suits_narrow_flights(&mesh) && fullest(&mesh, &planning.plans) <= 0.9);
     }
 }

@@ -178,6 +178,12 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
         assert!(!feed.packets.is_empty() && feed.packets.end <= parent.width);
         if feed.has_top_ups() {
             assert!(TopUps::new(mesh, feed.link.unwrap(), parent.node, feed.loss).is_some());
+        } else if feed.has_copies() {
+            assert_eq!(
+                [mesh.nodes[&parent.node].role, mesh.nodes[&node].role],
+                [Role::Relay, Role::Receiver]
+            );
+            assert!(usize::from(parent.need) >= mesh.code.n(), "a relay must decode what it copies");
         } else if !feed.is_dormant() {
             assert_eq!(feed.packets.len(), usize::from(feed.flow) + feed.loss.spares(feed.flow.into()));
         }
