@@ -13,6 +13,8 @@ batch waited for bytes, the other bucket overflowed, and the other way round. So
 **Chosen.** Both buckets stay, and charge from a batch's arrival, so each is a queue of its own that loses nothing to the other. A third,
 linear one spreads batches over the fullest link (38e971e). The longest wait in `scenarios/mixed-sizes-full-link.toml` fell to 0.36 s.
 
+[Lending](lending.md) has since changed the limits below.
+
 ## As built: what a source answers and admits
 
 A publisher has an id and numbers its requests 1, 2, 3. See [the API](../docs/api.md).

@@ -1,8 +1,11 @@
 //! Substations on leased and cellular lines.
 
+use std::time::Duration;
+
 use rankcast_plan::report::Report;
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, Sample, draft::Capacity};
+use rankcast_topology::{Format, Role, Sample, draft::Capacity};
+use rankcast_wire::Counter;
 
 use crate::rig::Rig;
 
@@ -54,4 +57,37 @@ fn a_metered_line_carries_the_feed_only_while_the_other_cannot() {
     };
     assert_eq!([0.0, 1.0, 0.0].map(|loss| uses_metered(&mut rig, loss)), [false, true, false]);
     rig.drain();
+}
+
+/// The same lines, too narrow for the coded feed, and a monitor.
+fn narrow_lines() -> Sample {
+    let mut sample = two_lines(100, 0.001).attach("m", Role::Monitor, &["r1", "r2"]);
+    let lines = sample.draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into()));
+    lines.for_each(|link| link.capacity_mbit = Some(Capacity::Both(0.768)));
+    sample
+}
+
+#[test]
+fn the_plan_gives_signed_copies_what_they_take_and_either_line_is_enough() {
+    let sample = narrow_lines();
+    let loads = Report::new(&sample.mesh()).loads;
+    let planned = Vec::from_iter(loads.iter().filter(|load| load.to == "x").map(|load| load.mbit));
+    let mut rig = rig(&sample);
+    let sent = ["r1", "r2"].map(|relay| 8e-6 * rig.traffic(relay, "x") as f64);
+    assert!(
+        planned.len() == 2 && sent.iter().all(|&it| (it..1.3 * it).contains(&planned[0])),
+        "{planned:?} {sent:?}"
+    );
+    for relay in ["r1", "r2"] {
+        rig.world.kill(rig.id(relay));
+        rig.load(4000);
+        rig.start(relay);
+        rig.load(6000);
+    }
+    assert!(rig.drain() < Duration::from_millis(30));
+    let counters = rig.world.counters(rig.id("x"));
+    assert_eq!(
+        [Counter::SignedCopies, Counter::Repaired].map(|it| counters[it]),
+        [rig.offered.len() as u64, 0]
+    );
 }
