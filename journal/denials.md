@@ -25,7 +25,7 @@ Only the last was built.
 2. A number of which the index knows nothing counts as everyone's. That is one line, and it covers checkpoints of 0.6.0, a base from a peer at format 6, the damaged flights of a salvage, the voids of a restart, and a set that the keeper's topology cannot read.
 3. Heads say whether any batch was ever addressed. If none was, a gap waits for nothing, as before.
 4. Otherwise a subscription that comes to expired batches asks on every uplink. A keeper signs a *denial*: "no batch in these runs was for this badge". It speaks only of committed numbers, so it needs no nonce and no quorum, and a replay is still true.
-5. After four tries, 2 s on a short way, the subscription gets its gap. That is within the 3 s for which keepers serve what has just expired. It then does not wait again for half the retention time.
+5. After four tries, 2 s on a short way, the subscription gets its gap. On such a way that is within the 3 s for which keepers serve what has just expired. It then does not wait again for half the retention time.
 
 The keepers answer, and not the writer, so a promise does not grow, and a failover over narrow links is no slower.
 
@@ -35,7 +35,20 @@ The keepers answer, and not the writer, so a promise does not grow, and a failov
   A needless gap then needs a receiver whose whole expired stretch lies between two of its own commands that are close together. With 900 busy substations and an hour's log, that is a stretch of under about six minutes.
 - It keeps 256 sets of over 32 addressees. The idlest one's numbers become everyone's.
 - A liar that is the only uplink, or the way that all four tries take, can withhold the denial.
-- A position that is passed over expired batches is not checked against the log's history, as that has expired too. If numbers were [used twice](numbers-used-twice.md) before the position, only a gap hinted at that.
+- If the writer's memory is put back with the keepers', and none notices, both histories have one [branch](#two-histories). A position from the lost one can then still pass.
+
+## Two histories
+
+The first version passed expired batches without checking the position's history, as that had expired too. I had noted this and let it go. A second reader (a model) showed what it meant. A consumer stops at 100. All disks go back to 50, nobody in reach remembers more, and the new 60 is its own. If the new 100 to 200 are others' and expire, it hears nothing, where 0.6.0 gave a gap.
+
+| option | why or why not |
+| --- | --- |
+| Keep every flight's history for good. | It takes 8 B a flight, or 200 MB a day. |
+| Add an `unvouched` notice to every such pass. | It is the old false alarm under another name. |
+| Pass only if nothing was for the receiver since the last doubtful opening. | Every power cut is one, and so is the log's start. |
+| **A history's top 24 bits name the writer's run and epoch.** | Built, from format 7. The index keeps the last 256 such *branches*, and a denial gives the one before the question's first number. |
+
+A position with a history passes only if its branch is that one, and otherwise gets the gap. This also covers batches that a running receiver saw itself, which 0.6.0 passed unchecked. Two histories of one branch differ in 40 bits, and two branches are alike once in 2^24.
 
 ## Wrong turns
 

@@ -4,14 +4,14 @@
 //! It errs on one side only: a number of which it knows nothing, or for which it has no room, counts as everyone's.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
 use bytes::Bytes;
 use rangemap::RangeSet;
 use rankcast_topology::{Badge, Topology};
-use rankcast_wire::{Addressees, Seq, decode, encode};
+use rankcast_wire::{Addressees, Branch, Seq, decode, encode};
 use serde::{Deserialize, Serialize};
 
 /// The most holes between runs, of all addressees together. Every checkpoint holds them, in about 8 B each.
@@ -20,22 +20,28 @@ const MAX_HOLES: usize = 8192;
 const REVIEW: usize = MAX_HOLES / 4;
 /// More large sets than a stream has groups.
 const MAX_SETS: usize = 256;
+/// The latest branches that it knows. Each start of a writer begins one, and before topology format 7 each flight does.
+const MAX_BRANCHES: usize = 256;
 
 /// Whom a flight's batches are for: each set of addressees with its batches' places. They stay encoded, as a keeper holds
 /// them for every flight that is not due. A batch that is not listed counts as everyone's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FlightAddresses(Box<[u8]>);
+pub struct FlightAddresses {
+    places: Box<[u8]>,
+    /// Of the history that the flight ends.
+    branch: Option<Branch>,
+}
 
 impl FlightAddresses {
     /// Takes the places and the addressees of those batches that are not for everyone.
-    pub fn new(addressed: Vec<(u16, Addressees)>) -> Self {
+    pub fn new(addressed: Vec<(u16, Addressees)>, branch: Option<Branch>) -> Self {
         let mut places = BTreeMap::<_, Vec<_>>::new();
         addressed.into_iter().for_each(|(place, to)| places.entry(to).or_default().push(place));
-        if places.is_empty() { Self::default() } else { Self(encode(&places)[..].into()) }
+        Self { places: if places.is_empty() { Box::default() } else { encode(&places)[..].into() }, branch }
     }
 
     fn read(&self) -> Vec<(Addressees, Vec<u16>)> {
-        decode(&self.0).unwrap_or_default()
+        decode(&self.places).unwrap_or_default()
     }
 }
 
@@ -80,6 +86,8 @@ pub struct AddressIndex {
     everyone: Cover,
     badges: BTreeMap<Badge, Cover>,
     sets: BTreeMap<Addressees, Cover>,
+    /// Rising runs of numbers, each with the branch of its batches' histories.
+    branches: VecDeque<(Range<Seq>, Branch)>,
     /// The runs that have been added since the holes were counted.
     added: usize,
 }
@@ -106,12 +114,26 @@ impl AddressIndex {
         }
         self.added += self.everyone.add(unlisted..seqs.end);
         self.next = seqs.end;
+        self.add_branch(seqs, addresses.branch);
         while self.sets.len() > MAX_SETS {
             self.forget_idlest_set();
         }
         if self.added >= REVIEW {
             self.coarsen();
         }
+    }
+
+    fn add_branch(&mut self, seqs: Range<Seq>, branch: Option<Branch>) {
+        while self.branches.pop_back_if(|(run, _)| run.end > seqs.start).is_some() {}
+        let Some(branch) = branch else { return };
+        let before = self.branches.pop_back_if(|(run, known)| (run.end, *known) == (seqs.start, branch));
+        self.branches.push_back((before.map_or(seqs.start, |(run, _)| run.start)..seqs.end, branch));
+        self.branches.drain(..self.branches.len().saturating_sub(MAX_BRANCHES));
+    }
+
+    /// The branch of the history of a subscriber whose next batch has this number, if it knows that.
+    pub fn branch_before(&self, seq: Seq) -> Option<Branch> {
+        self.branches.iter().find(|(run, _)| run.start < seq && seq <= run.end).map(|&(_, branch)| branch)
     }
 
     /// Notes that all below this number has expired.
@@ -232,7 +254,7 @@ mod tests {
                 log.push(to);
             }
             if !is_skipped {
-                index.add(first..log.len() as Seq, &FlightAddresses::new(addressed));
+                index.add(first..log.len() as Seq, &FlightAddresses::new(addressed, None));
                 index.note_expiry(first.saturating_sub(kept));
             }
         }
@@ -279,7 +301,7 @@ mod tests {
         let (mesh, receivers) = mesh();
         let (badge, mut index) = (mesh.badge(receivers[0]).unwrap(), AddressIndex::default());
         let sets = [Addressees::named(&[], &receivers[1..], &mesh), Addressees::only([receivers[1]])];
-        index.add(1..3, &FlightAddresses::new((0..).zip(sets.map(Option::unwrap)).collect()));
+        index.add(1..3, &FlightAddresses::new((0..).zip(sets.map(Option::unwrap)).collect(), None));
         assert!(index.not_for(badge, 1, &mut Members::default(), &mesh).into_iter().flatten().eq([1]));
         let older = Sample::new().stream("s", &["r"]).mesh();
         assert!(index.not_for(badge, 1, &mut Members::default(), &older).is_empty());

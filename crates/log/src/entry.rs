@@ -71,7 +71,12 @@ pub enum Record {
     /// [`Self::State`] in a segment of format 1.
     FirstState(FirstState),
     /// The log starts afresh after a peer's expired entries, under the charter that those left.
-    Reset(Option<Arc<Charter>>, Ledger, Annex, #[serde(deserialize_with = "or_default_at_end")] AddressIndex),
+    Reset(
+        Option<Arc<Charter>>,
+        Ledger,
+        Annex,
+        #[serde(deserialize_with = "or_default_at_end")] Box<AddressIndex>,
+    ),
     /// Ends a group of records that were synced together. Without it they do not count.
     State(State),
 }

@@ -102,8 +102,9 @@ impl Receipts {
                 }
             }
         }
+        let branch = header.lineage.map(|lineage| rankcast_wire::branch(lineage.after));
         (receipts.len() == count)
-            .then(|| Self { addresses: FlightAddresses::new(addressed), ..Self::new(&receipts) })
+            .then(|| Self { addresses: FlightAddresses::new(addressed, branch), ..Self::new(&receipts) })
     }
 
     /// Takes at most a flight's.

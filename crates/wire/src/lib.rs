@@ -36,7 +36,7 @@ pub use flight::{
     batch_hash, era_of, era_start, first_of_era, loaded_gap, request_fingerprint,
 };
 pub use identity::Identity;
-pub use lineage::{History, Lineage, conflict, saved_history};
+pub use lineage::{Branch, History, Lineage, branch, conflict, saved_history};
 pub use message::{
     Carriage, Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair,
 };

@@ -4,11 +4,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, GenerationInfo, Seq, encode};
 
-/// A hash of a stream's flights up to one, or 0 where that is not known. Histories are only ever compared for equality.
+/// A hash of a stream's flights up to one, or 0 where that is not known. Histories are only ever compared for equality,
+/// whole or by their [`Branch`].
 pub type History = u64;
 
 /// The bits that release 0.4.0 gave to the hash, in positions that users may have saved. They are never all 0 in a flight's history.
 const LOW_BITS: History = (1 << 22) - 1;
+
+/// A history's top bits. From topology format 7, all the flights that one run of a source writes in one epoch have the same.
+/// So the log can remember them for good, and tell a position from a log that was put back, even once its batch has expired.
+pub type Branch = u32;
+
+const BRANCH_SHIFT: u32 = 40;
+
+/// The branch of a history.
+pub fn branch(history: History) -> Branch {
+    (history >> BRANCH_SHIFT) as Branch
+}
 
 /// Whether two histories are known to differ.
 pub fn conflict(one: History, other: History) -> bool {
@@ -37,6 +49,13 @@ impl Lineage {
         let hash = blake3::hash(&encode(&(before, epoch, first, generations)));
         let hash = History::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
         Self { before, after: hash | History::from(hash & LOW_BITS == 0) }
+    }
+
+    /// The same on the [`Branch`] of a source's run and epoch.
+    pub fn on_branch(self, run: u64, epoch: Epoch) -> Self {
+        let hash = blake3::hash(&encode(&(run, epoch)));
+        let branch = History::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) << BRANCH_SHIFT;
+        Self { after: self.after & ((1 << BRANCH_SHIFT) - 1) | branch, ..self }
     }
 }
 

@@ -407,7 +407,12 @@ impl Store {
         commit: u64,
         out: &mut Outbox,
     ) {
-        self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex(), base.addresses.clone())));
+        self.push(frame(&Record::Reset(
+            charter.clone(),
+            base.clone(),
+            base.annex(),
+            base.addresses.clone().into(),
+        )));
         self.strand(commit);
         self.cut(0);
         self.index = Index::new(base);

@@ -109,7 +109,7 @@ impl Scan {
             match record {
                 Record::Reset(charter, mut base, annex, addresses) => {
                     base.attach(Some(annex));
-                    base.addresses = addresses;
+                    base.addresses = *addresses;
                     self.note_base(base, charter);
                 }
                 Record::Entry(entry) if self.accepts(entry.at, Some(entry.previous())) => {

@@ -10,7 +10,7 @@ use rankcast_topology::{
     Badge, DeploymentId, LinkId, NodeId, Office, Rejected, Role, Signable, Signed, StreamId, Topology,
     Verified,
 };
-use rankcast_wire::{Budget, Outbox, Seq, Time, Topic};
+use rankcast_wire::{Branch, Budget, Outbox, Seq, Time, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::{fetch::ASK_LIFE, message::HeadMessage, routes::Routes};
@@ -48,6 +48,8 @@ pub struct Denial {
     pub runs: Vec<Range<Seq>>,
     /// Any other batch from the question's first up to this number may have been.
     pub end: Seq,
+    /// The branch of the log's history up to the question's first, if the keeper knows it.
+    pub follows: Option<Branch>,
 }
 
 impl Signable for Denial {
@@ -60,7 +62,7 @@ impl Denial {
     pub(crate) fn new(
         question: Question,
         mut runs: Vec<Range<Seq>>,
-        next: Seq,
+        (next, follows): (Seq, Option<Branch>),
         routes: &Routes,
     ) -> Option<Self> {
         runs.retain(|run| run.start <= question.end);
@@ -71,7 +73,7 @@ impl Denial {
         // It reaches the receiver's next batch, as more may have expired by the time that it arrives.
         let end = runs.last().map_or(0, |run| run.end + 1).max(question.end).min(next);
         let (deployment, stream, signer) = (routes.mesh.deployment, routes.stream, routes.node);
-        (question.first < end).then_some(Self { deployment, stream, signer, question, runs, end })
+        (question.first < end).then_some(Self { deployment, stream, signer, question, runs, end, follows })
     }
 
     /// Accepts a denial that one of the stream's keepers signed.

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use rankcast_wire::{Outbox, Seq, Time, Topic};
+use rankcast_wire::{History, Outbox, Seq, Time, Topic, branch};
 
 use crate::{
     heads::{Denial, HEARTBEAT, Question},
@@ -13,7 +13,8 @@ use crate::{
     routes::Routes,
 };
 
-/// Together they take less than the time for which keepers go on serving what has expired, so the wait loses no later batch.
+/// Where a round trip is under 0.4 s, they take less than the time for which keepers go on serving what has expired. On a longer
+/// way, a withheld denial can widen the gap by the batches that expire meanwhile.
 const ATTEMPTS: u8 = 4;
 /// One for each subscription.
 const MOST_HELD: usize = 256;
@@ -38,9 +39,20 @@ pub(super) struct Denials {
 }
 
 impl Denials {
-    /// Whether a gap for these expired batches must wait for a denial, which [`Self::ask`] then asks for.
-    pub fn awaits(&mut self, seqs: &Range<Seq>, now: Time) -> bool {
-        let is_answered = self.held.iter().any(|it| (it.question.first..it.end).contains(&seqs.start));
+    /// Whether a position may pass over others' expired batches. If its history is of a log that was put back, the numbers
+    /// before it may since have gone to batches of its own. One with no history has been told that nothing vouches for those.
+    pub fn let_pass(&self, next: Seq, history: History) -> bool {
+        let vouches = |it: &Denial| it.question.first == next && it.follows == Some(branch(history));
+        !self.are_offered || history == 0 || next == 1 || self.held.iter().any(vouches)
+    }
+
+    /// Whether a gap for these expired batches must wait for a denial, which [`Self::ask`] then asks for. Only one that
+    /// begins where they do is of use, unless the position `may_pass`.
+    pub fn awaits(&mut self, seqs: &Range<Seq>, may_pass: bool, now: Time) -> bool {
+        let answers = |it: &Denial| {
+            it.question.first == seqs.start || may_pass && (it.question.first..it.end).contains(&seqs.start)
+        };
+        let is_answered = self.held.iter().any(answers);
         let awaits = self.are_offered && !is_answered && now >= self.unanswered_until;
         if awaits {
             self.asking.entry(seqs.start).or_insert(Asking { end: seqs.end, attempts: 0, next_attempt: now });

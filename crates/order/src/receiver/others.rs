@@ -1,6 +1,6 @@
 //! The batches that a receiver has seen, or been shown, to be for others. A subscription loses nothing when those expire.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rangemap::RangeSet;
 use rankcast_topology::{NodeId, Topology};
@@ -36,6 +36,14 @@ impl Others {
                 self.histories
                     .extend((!self.seqs.contains(&(seq + 1))).then(|| (seq + 1, generation.history())));
             }
+        }
+        // A denial that this belies is from before numbers were used again.
+        let is_belied = |run: &Range<Seq>| {
+            let seqs = run.start.max(generation.seq())..run.end.min(generation.seqs().end);
+            !seqs.is_empty() && self.seqs.gaps(&seqs).next().is_some()
+        };
+        if self.denials.runs().any(is_belied) {
+            self.denials.forget();
         }
         while let Some(lowest) = self.seqs.first().filter(|_| self.seqs.len() > MAX_RUNS).cloned() {
             self.histories = self.histories.split_off(&(lowest.end + 1));

@@ -9,7 +9,9 @@ use rankcast_topology::{Badge, Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
     Action, Lane, Topic,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
-    decode, encode,
+    decode,
+    disk::MemoryDisk,
+    encode,
 };
 
 use crate::tamper::{rig_with, tampered};
@@ -111,8 +113,19 @@ impl Grid {
 
     /// What a receiver's subscriber gets for each number.
     fn read(&mut self, receiver: NodeId) -> Vec<String> {
-        let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false };
-        self.world.request(receiver, STREAM, subscribe);
+        self.read_from(receiver, Start::At(1))
+    }
+
+    fn subscribe(&mut self, receiver: NodeId, from: Start) -> Vec<Answer> {
+        self.world.request(
+            receiver,
+            STREAM,
+            Request::Subscribe { ticket: 0, from, credit: u32::MAX, timely: false },
+        );
+        self.wait(5)
+    }
+
+    fn read_from(&mut self, receiver: NodeId, from: Start) -> Vec<String> {
         let got = |answer| match answer {
             Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
             Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
@@ -120,7 +133,7 @@ impl Grid {
             }
             _ => Vec::new(),
         };
-        self.wait(5).into_iter().flat_map(got).collect()
+        self.subscribe(receiver, from).into_iter().flat_map(got).collect()
     }
 }
 
@@ -293,6 +306,42 @@ fn expired_batches_for_a_large_group_are_judged_by_its_members_of_that_time() {
     ["x", "y"].into_iter().for_each(|name| grid.world.start(grid.id(name)));
     assert_eq!(grid.read(grid.id("x")), ["Expired", "Passed", "Expired", "Passed"]);
     assert_eq!(grid.read(grid.id("y")), ["Passed", "Passed", "Passed", "Expired"]);
+}
+
+#[test]
+fn a_position_from_a_log_that_was_put_back_passes_over_no_expired_batch() {
+    for (is_put_back, is_off) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut grid = Grid::new(keeping_little(Format::Seven).mesh());
+        let (x, all) = (grid.id("x"), Vec::from_iter(grid.mesh.nodes.keys().copied()));
+        let restart = |grid: &mut Grid, disks: Option<&[MemoryDisk]>| {
+            all.iter().for_each(|&node| grid.world.kill(node));
+            all.iter()
+                .zip(disks.unwrap_or_default())
+                .for_each(|(&node, disk)| *grid.world.disk(node) = disk.clone());
+            let disks = Vec::from_iter(all.iter().map(|&node| grid.world.disk(node).clone()));
+            all.iter().for_each(|&node| grid.world.start(node));
+            grid.wait(10);
+            disks
+        };
+        assert!(grid.is_committed("s", 1, &["y"], None));
+        let snapshot = restart(&mut grid, None);
+        assert!(grid.is_committed("s", 2, &["y"], None));
+        let told = grid.subscribe(x, Start::At(1));
+        let history =
+            told.iter().rev().find_map(|it| if let Answer::History(it) = it { Some(*it) } else { None });
+        restart(&mut grid, is_put_back.then_some(&snapshot));
+        if is_off {
+            grid.world.kill(x);
+        }
+        assert!(grid.is_committed("s", 2, &[if is_put_back { "x" } else { "y" }], None));
+        assert!(grid.is_committed("s", 3, &["y"], None));
+        grid.wait(60);
+        if is_off {
+            grid.world.start(x);
+        }
+        let read = grid.read_from(x, Start::After { next: 3, history: history.unwrap() });
+        assert_eq!(read, [if is_put_back { "Expired" } else { "Passed" }]);
+    }
 }
 
 /// What `x` reads if its uplink `r` puts another badge into its questions, and maybe its own back into the answers.

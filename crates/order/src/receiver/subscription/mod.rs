@@ -141,15 +141,17 @@ impl Subscription {
                 if seqs.is_empty() {
                     break;
                 } else if cause == GapCause::Expired {
-                    if let Some(next) = others.end_of_run(seqs.start).map(|next| next.min(seqs.end)) {
+                    let may_pass = others.denials.let_pass(seqs.start, self.position.history);
+                    let passed = others.end_of_run(seqs.start).filter(|_| may_pass);
+                    if let Some(next) = passed.map(|next| next.min(seqs.end)) {
                         self.position.passed = Some(seqs.start);
                         let at_end = head.history.filter(|_| next == head.extent.next);
                         self.move_to(next, at_end.unwrap_or_else(|| others.history_at(next)), out.now);
                         continue;
-                    } else if others.denials.awaits(&seqs, out.now) {
+                    } else if others.denials.awaits(&seqs, may_pass, out.now) {
                         break;
                     }
-                    seqs.end = others.next_run(seqs.start).unwrap_or(end).min(seqs.end);
+                    seqs.end = others.next_run(seqs.start).filter(|_| may_pass).unwrap_or(end).min(seqs.end);
                 }
                 let history = match cause {
                     // The restarted log goes on from this very position, so its next batch must follow the last one taken.
