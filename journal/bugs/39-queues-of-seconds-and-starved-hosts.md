@@ -76,13 +76,14 @@ Later fixes and attempts are in [repair leaves room unused](repair-leaves-room-u
 
 **How it showed.** `shared-queue-of-seconds` passed on its one seed, and lost owed batches on about one in ten. Its log keeps nothing beyond `retention_s`. Every seed was close: receivers moved by 10 to 20 batches a second of the stream's 60 until the queue ended at 59 s, and then raced the expiry.
 
-I printed each round of each link's window, and each batch's asking, sending and arrival at each node. That showed four causes.
+I printed each round of each link's window, and each batch's asking, sending and arrival at each node. That showed five causes.
 
 | cause | what the trace showed | fix |
 | --- | --- | --- |
 | A link took others' queue for proof of a narrow line. It compared the far end's spacing with what it had sent one *least* round trip before, which were other datagrams. | Uncapped links were held to 6 to 60 kB/s about 70 times in a run. | What was sent a round trip *and the queue* earlier must have overfilled the line, and the line must be busy. |
 | Receivers declined their feeds, and left the whole stream to repair. | At a round trip of 3 s and 4% loss, an answer took 5 to 12 s over one hop, behind resent packets. The feed has spares, and takes 1.5 s. | A receiver keeps its feed while every uplink is wide, and its least round trip is 0.5 s over the declared. |
 | When the queue drained at once, later packets overtook earlier ones, and both ends learnt a hold of 1.1 s. Each end's hold then lengthened the round trip by which the other limited its own. | With the path back at 2 ms, an answer took 7 s over one link. | A hold ends once 32 gaps in a row were waited for in vain. Its limit also goes by the last round trips, without this end's hold. |
+| A session that began behind the queue cut its window as that grew, and then widened it by 4% in each round of 2 s. | It stayed at 400 to 500 packets for 12 s after the queue had halved. | A window doubles again once the path is 0.5 s shorter than it has ever been. |
 | A node takes the undeclared delay for a queue, so its idle uplink always ranks best. That gets a stream's worth of holes on a window of 40 packets. | One hole was asked for at 23 s, and sent at 50. | **Not mended.** It now concerns only the first gap. |
 
 | build | seeds that lose owed batches | most expired in a run, nearly all at the receiver that was cut off |
@@ -91,10 +92,13 @@ I printed each round of each link's window, and each batch's asking, sending and
 | the first fix | 3 of 48; 3 of 32 beside other work on repair | 664 |
 | and the hold limited by a mean round trip, and a long way's holes given only to the busiest uplink | 3 of 32 | 700 |
 | and the feed kept, going by nonces | 0 of 32 | 567 |
-| as built, without the rule on the busiest uplink | 0 of 48 | 349 |
+| the first three fixes as built, without the rule on the busiest uplink | 0 of 48, and then 1 of 32 new seeds | 509 |
+| and the window that doubles again | 0 of 96 | 352 |
 
 **Wrong guesses.** I took each of the first causes for the whole, since each was plain in the trace. None moved the rate of loss, because repair could not have carried the stream even without them. Limiting the hold by round trips did nothing by itself either, as the far end's hold is in them.
 
+I called it done at 0 of 48, and the next 32 seeds had a loss. The receiver that is cut off still has little margin: its session begins at about 40 s, and its owed batches expire from 60.
+
 The rule on the feed goes by the link's own least round trip, and not by nonces. Those also lapse on a link that has faded, where the feed would drown the repair.
 
-**Tests.** The scenario now bounds `repaired`, which was about 9,800 and is 3,200 to 4,600. `the_hold_ends_on_a_path_that_only_loses…` is in `sorter.rs`.
+**Tests.** The scenario now bounds `repaired`, which was about 9,800 and is 3,200 to 4,600. `the_hold_ends_on_a_path_that_only_loses…` is in `sorter.rs`. In `a_window_that_was_cut_for_others_queue…`, 11,100 kB arrive, against 460 without its fix. The false rates have no test of their own.

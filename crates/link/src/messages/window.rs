@@ -185,6 +185,10 @@ impl Window {
     /// Takes any acknowledgements.
     pub fn update(&mut self, now: Time, sample: Option<Sample>, path: Conditions) {
         if let Some(Sample { sent, last, least, packets }) = sample {
+            // The path had a long queue even when this end sent next to nothing, so what the window was cut for was others' too.
+            if self.base.is_some_and(|base| least + LASTING < base) {
+                self.forget_cuts();
+            }
             self.base = Some(self.base.map_or(least, |base| base.min(least)));
             if self.is_backlogged {
                 self.stalls.note(sent + last, least, self.base());
