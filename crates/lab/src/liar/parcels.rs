@@ -2,7 +2,7 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
@@ -29,6 +29,14 @@ struct Outgoing {
     action: usize,
     link: LinkId,
     parcel: Parcel,
+    /// The actions and links that carry the very same frames. A relay makes those once, and so does a liar.
+    twins: Vec<(usize, LinkId)>,
+}
+
+impl Outgoing {
+    fn links(&self) -> impl Iterator<Item = LinkId> {
+        [self.link].into_iter().chain(self.twins.iter().map(|&(_, link)| link))
+    }
 }
 
 /// What all the parcels of one emission share.
@@ -42,8 +50,22 @@ struct Emission<'a> {
 /// The generations that some links are lied to about, each with its script.
 type Lies = Vec<(u8, usize)>;
 
+/// A dormant feed's children call for the same few flights one after another.
+const FORGERIES_KEPT: usize = 4;
+
+/// A parcel that was forged for one link.
+struct Forgery {
+    link: LinkId,
+    honest: Vec<Bytes>,
+    forged: Vec<Bytes>,
+    /// Each with its script.
+    lies: Vec<(usize, Lie)>,
+}
+
 #[derive(Default)]
 pub struct Parcels {
+    /// Newest first.
+    forgeries: VecDeque<Forgery>,
     /// True packets of an earlier batch, to replay.
     old: Vec<Bytes>,
     /// The true voucher that went with them.
@@ -62,14 +84,15 @@ impl Parcels {
         if !relay.scripts.iter().any(|script| alters_packets(script) && script.is_running()) {
             return;
         }
-        for parcels in emissions(relay, &out.io.actions).into_values() {
+        let done = self.repeat(relay, &mut out.io.actions);
+        for parcels in emissions(relay, &out.io.actions, &done).into_values() {
             let Some(emission) = Emission::of(relay, &parcels[0].parcel) else { continue };
             let (copied, parcels): (Vec<_>, Vec<_>) =
                 parcels.into_iter().partition(|it| it.parcel.label.packets.is_empty());
             for outgoing in copied {
                 for (lies, mut parcels) in self.decide(&emission, vec![outgoing], choices) {
                     emission.falsify_copy(&lies, &mut parcels[0]);
-                    parcels.into_iter().for_each(|it| emission.send(it, &lies, &mut out.io.actions));
+                    parcels.into_iter().for_each(|it| _ = emission.send(it, &lies, &mut out.io.actions));
                 }
             }
             if parcels.is_empty() {
@@ -79,13 +102,36 @@ impl Parcels {
             let newest = newest.unwrap_or_default().iter().map(|packet| packet.bytes.clone()).collect();
             let voucher = parcels[0].parcel.voucher.clone();
             for (lies, mut parcels) in self.decide(&emission, parcels, choices) {
-                self.tell(&emission, &lies, &mut parcels, confessions, out);
+                let told = self.tell(&emission, &lies, &mut parcels, confessions, out);
+                let is_alone = matches!(&parcels[..], [only] if only.twins.is_empty());
                 for outgoing in parcels {
-                    emission.send(outgoing, &lies, &mut out.io.actions);
+                    let link = outgoing.link;
+                    let sent = emission.send(outgoing, &lies, &mut out.io.actions);
+                    if let Some((honest, forged)) = sent.filter(|_| is_alone) {
+                        self.forgeries.truncate(FORGERIES_KEPT - 1);
+                        self.forgeries.push_front(Forgery { link, honest, forged, lies: told.clone() });
+                    }
                 }
             }
             (self.old, self.old_voucher) = (newest, voucher);
         }
+    }
+
+    /// Sends what it has forged for one link to others that call for the same parcel. Returns those actions.
+    fn repeat(&self, relay: &Relay, actions: &mut [Action]) -> Vec<usize> {
+        let repeat = |(action, sent): (usize, &mut Action)| {
+            let Action::Frames { link, frames, .. } = sent else { return None };
+            let mut others = self.forgeries.iter().filter(|it| it.link != *link && relay.up.contains(link));
+            let forgery = others.find(|it| are_twins(relay, (it.link, &it.honest), (*link, frames)))?;
+            frames.clone_from(&forgery.forged);
+            for (script, lie) in &forgery.lies {
+                let (to, links) = (vec![relay.neighbour(*link).into()], vec![relay.me.mesh.link_name(*link)]);
+                // No plan counts on a feed that has to be called for.
+                relay.scripts[*script].log.record(Lie { to, links, onward: Vec::new(), ..lie.clone() });
+            }
+            Some(action)
+        };
+        actions.iter_mut().enumerate().filter_map(repeat).collect()
     }
 
     /// Groups the parcels that get the same lies. Each group gets a statement of its own.
@@ -120,7 +166,7 @@ impl Parcels {
         groups
     }
 
-    /// Alters the parcels' packets and vouchers.
+    /// Alters the parcels' packets and vouchers. Returns what it has recorded, each with its script.
     fn tell(
         &mut self,
         emission: &Emission,
@@ -128,13 +174,15 @@ impl Parcels {
         parcels: &mut [Outgoing],
         confessions: &mut Confessions,
         out: &mut Output,
-    ) {
+    ) -> Vec<(usize, Lie)> {
         let Emission { relay, width, .. } = *emission;
-        let Some((mut rewrite, honest)) = Rewrite::new(&parcels[0].parcel.voucher) else { return };
-        let (mut hides, mut malformed) = (false, None);
+        let Some((mut rewrite, honest)) = Rewrite::new(&parcels[0].parcel.voucher) else { return Vec::new() };
+        let (mut hides, mut malformed, mut told) = (false, None, Vec::new());
         for &(generation, script) in lies {
             let Script { liar, log } = &relay.scripts[script];
-            log.record(emission.account(liar, generation, parcels, &rewrite));
+            let lie = emission.account(liar, generation, parcels, &rewrite);
+            told.push((script, lie.clone()));
+            log.record(lie);
             let packets = self.alter(emission, liar, generation, parcels);
             if !matches!(liar.kind, LieKind::FalseBytes | LieKind::NoStatement) {
                 rewrite.vouch_for(relay.me.mesh.format, generation, packets);
@@ -162,6 +210,7 @@ impl Parcels {
         if !hides {
             confessions.keep(lie, honest, out.io.now);
         }
+        told
     }
 
     /// Alters one generation in the parcels. Returns the whole emission, with blanks for what they lack.
@@ -228,8 +277,12 @@ impl<'a> Emission<'a> {
         Lie {
             stream: mesh.stream_name(self.header.stream),
             seq: self.seq(generation),
-            to: parcels.iter().map(|outgoing| self.relay.neighbour(outgoing.link).to_owned()).collect(),
-            links: parcels.iter().map(|outgoing| mesh.link_name(outgoing.link)).collect(),
+            to: parcels
+                .iter()
+                .flat_map(Outgoing::links)
+                .map(|link| self.relay.neighbour(link).to_owned())
+                .collect(),
+            links: parcels.iter().flat_map(Outgoing::links).map(|link| mesh.link_name(link)).collect(),
             covered: parents.any(|parent| liar.colluders.contains(&mesh.node_name(parent))),
             onward: Vec::from_iter(
                 self.onward(statement.stage, parcels).into_iter().flatten().map(|link| mesh.link_name(link)),
@@ -260,8 +313,8 @@ impl<'a> Emission<'a> {
     fn onward(&self, stage: StageId, parcels: &[Outgoing]) -> Option<Vec<LinkId>> {
         let mut ways = BTreeMap::from([(stage, Vec::new())]);
         let through = |ways: &BTreeMap<StageId, Vec<LinkId>>, feed: &Feed| {
-            let lied_to =
-                feed.parent != stage || parcels.iter().any(|outgoing| Some(outgoing.link) == feed.link);
+            let lied_to = feed.parent != stage
+                || parcels.iter().flat_map(Outgoing::links).any(|link| Some(link) == feed.link);
             Some(Vec::from_iter(ways.get(&feed.parent).filter(|_| lied_to)?.iter().copied().chain(feed.link)))
         };
         for (id, next) in (0..).zip(&self.plan.stages) {
@@ -274,26 +327,46 @@ impl<'a> Emission<'a> {
         self.plan.sinks.iter().flat_map(|sink| Feed::usual(&sink.feeds)).find_map(|feed| through(&ways, feed))
     }
 
-    /// Puts a rewritten parcel in the place of the honest one.
-    fn send(&self, Outgoing { action, link, mut parcel }: Outgoing, lies: &Lies, actions: &mut [Action]) {
+    /// Puts a rewritten parcel in the place of the honest one, and returns the frames of both.
+    fn send(
+        &self,
+        Outgoing { action, link, mut parcel, twins }: Outgoing,
+        lies: &Lies,
+        actions: &mut [Action],
+    ) -> Option<(Vec<Bytes>, Vec<Bytes>)> {
         let stages = self.plan.stages.iter().flat_map(|stage| &stage.feeds);
         let mut feeds = stages.chain(self.plan.sinks.iter().flat_map(|sink| &sink.feeds));
         let feed = feeds.find(|feed: &&Feed| (feed.link, feed.parent) == (Some(link), parcel.label.stage));
-        let Some((feed, wire)) = feed.zip(self.relay.me.mesh.links.get(&link)) else { return };
+        let (feed, wire) = feed.zip(self.relay.me.mesh.links.get(&link))?;
         let framing = Framing::new(wire, feed);
         let resized = !parcel.label.is_inline()
             && std::mem::replace(&mut parcel.label.max_frame, framing.max_frame()) != framing.max_frame();
         let altered = |generation| resized || lies.iter().any(|&(told, _)| told == generation);
         let silent =
             lies.iter().any(|&(_, script)| self.relay.scripts[script].liar.kind == LieKind::NoStatement);
-        if let Action::Frames { frames, .. } = &mut actions[action] {
-            *frames = if silent {
-                vouchers::withheld(parcel, framing)
-            } else {
-                parcel.reframe(framing, frames, altered)
-            };
+        let Action::Frames { frames: honest, .. } = &mut actions[action] else { return None };
+        let told = if silent {
+            vouchers::withheld(parcel, framing)
+        } else {
+            parcel.reframe(framing, honest, altered)
+        };
+        let honest = std::mem::take(honest);
+        for action in twins.into_iter().map(|(action, _)| action).chain([action]) {
+            if let Action::Frames { frames, .. } = &mut actions[action] {
+                frames.clone_from(&told);
+            }
         }
+        Some((honest, told))
     }
+}
+
+/// Whether two links are sent the very same frames, and would be told the same lies.
+fn are_twins(relay: &Relay, one: (LinkId, &[Bytes]), other: (LinkId, &[Bytes])) -> bool {
+    let is_victim = |link| relay.scripts.iter().map(move |script| script.lies_to(relay.neighbour(link)));
+    let max_frame = |link| relay.me.mesh.links.get(&link).map(|it| it.max_frame());
+    one.1.iter().map(|it| it.as_ptr_range()).eq(other.1.iter().map(|it| it.as_ptr_range()))
+        && max_frame(one.0) == max_frame(other.0)
+        && is_victim(one.0).eq(is_victim(other.0))
 }
 
 fn alters_packets(script: &Script) -> bool {
@@ -307,15 +380,23 @@ fn targets(liar: &Liar, slice: &Range<u8>, n: usize) -> Range<u8> {
     start..if liar.kind == LieKind::FlipBit { start + 1 } else { slice.end }
 }
 
-/// The parcels among a lane's actions, by emission.
-fn emissions(relay: &Relay, actions: &[Action]) -> BTreeMap<u32, Vec<Outgoing>> {
-    let mut emissions = BTreeMap::<_, Vec<_>>::new();
+/// The parcels among a lane's actions, by emission, but for those that are `done`.
+fn emissions(relay: &Relay, actions: &[Action], done: &[usize]) -> BTreeMap<u32, Vec<Outgoing>> {
+    let mut emissions = BTreeMap::<_, Vec<Outgoing>>::new();
     for (action, sent) in actions.iter().enumerate() {
-        if let Action::Frames { link, frames, .. } = sent
-            && relay.up.contains(link)
-            && let Some(parcel) = Parcel::parse(frames)
-        {
-            emissions.entry(parcel.serial).or_default().push(Outgoing { action, link: *link, parcel });
+        let Action::Frames { link, frames, .. } = sent else { continue };
+        let is_twin = |first: &&mut Outgoing| {
+            let Action::Frames { frames: its, .. } = &actions[first.action] else { return false };
+            // Each link's signed copy is falsified and recorded by itself.
+            !first.parcel.label.packets.is_empty() && are_twins(relay, (first.link, its), (*link, frames))
+        };
+        if !relay.up.contains(link) || done.contains(&action) {
+            continue;
+        } else if let Some(first) = emissions.values_mut().flatten().find(is_twin) {
+            first.twins.push((action, *link));
+        } else if let Some(parcel) = Parcel::parse(frames) {
+            let outgoing = Outgoing { action, link: *link, parcel, twins: Vec::new() };
+            emissions.entry(outgoing.parcel.serial).or_default().push(outgoing);
         }
     }
     emissions
