@@ -7,6 +7,62 @@ rankcast lab run scenarios/bench/whole-grid.toml --duration 0.2 --dilate auto --
 scripts/where_the_time_goes.py run
 ```
 
+## The second table
+
+**Every time here is dilated, 1,912 times on average, at a charge of 0.5, and none stands for real time.** It is one run of seed 1, with 0.25 s of load, on four of the host's threads for 11 minutes. 0.51% of the timers were late. The machines are as in [the first table](#the-first-table).
+
+**The build is not main's.** It has the new flow control and a cheaper lab liar, which main has. It also has two changes that wait on the branch `wip-grid`: plans that spread children over nodes, and links that are dealt to sending threads as they become busy. We ran none of these four alone on the whole grid, so we cannot say what each gained.
+
+All 2,700,000 deliveries were exact, decoding corrected 193,072 of them, and none came by repair. **The worst receiver's p99.9 was 54 ms,** where the first table has 1,122 and the target is 50. All nodes together used 1,642 cores. The mesh was empty for about the first eighth of the load, so a steady state takes about 1,850.
+
+| ms from when it was due until (typical batch / slowest 1%) | half of the receivers | 90% | the last |
+|---|---|---|---|
+| its flight was closed (gathering) | 4.8 / 9.8 | 4.8 / 9.8 | 4.8 / 9.8 |
+| it was committed | 11.7 / 17.0 | 11.7 / 17.0 | 11.7 / 17.0 |
+| its last packets had crossed the mesh | 31.5 / 38.8 | 37.6 / 47.3 | 42.4 / 51.3 |
+| it was decoded | 31.7 / 39.0 | 37.8 / 47.5 | 42.5 / 51.3 |
+| **the application had it** | 32.1 / 39.5 | 38.3 / 47.8 | 43.3 / 51.9 |
+| **the limit** | 9.5 | 12.6 | 16.8 |
+
+| ms in each phase alone (typical batch / slowest 1%) | half of the receivers | 90% | the last |
+|---|---|---|---|
+| gathering | 4.8 / 9.8 | 4.8 / 9.8 | 4.8 / 9.8 |
+| commit | 7.0 / 9.7 | 7.0 / 9.7 | 7.0 / 9.7 |
+| mesh | 19.5 / 27.5 | 26.1 / 35.7 | 30.6 / 40.2 |
+| decode | 0.2 / 0.2 | 0.2 / 0.3 | 0.5 / 0.9 |
+| delivery | 0.4 / 0.8 | 0.9 / 1.3 | 1.9 / 3.7 |
+
+| ms of a hop (mean / slowest 1%) | the link, and the wait to be sealed | sealing and sending | the parent's card | until the child's last input | that input | a byte's wait for the child's card | and in its socket |
+|---|---|---|---|---|---|---|---|
+| source to relay | 1.15 / 1.5 | 0.21 / 0.4 | 1.44 / 3.4 | 0.34 / 1.0 | 0.29 / 0.5 | 0.00 | 0.16 |
+| relay to relay | 1.10 / 1.5 | 0.12 / 0.3 | 0.00 / 0.1 | 0.34 / 1.1 | 0.31 / 0.6 | 0.00 | 0.16 |
+| relay to receiver | 1.54 / 2.8 | 0.26 / 0.5 | 0.04 / 0.8 | 0.88 / 3.5 | 0.16 / 0.4 | 0.66 | 0.20 |
+
+The first five columns follow each other, and add up to a hop. The link takes 1.0 ms of the first. The last two are means over all bytes, and lie within the fourth.
+A hop between relays now takes 2.2 ms, and took 3.5. A flight has about 13 batches and 1 MB, so it spends 0.7 ms in a receiver's card of 10 Gbit/s, and 1.4 in a source's, behind the keepers' copies.
+
+| the median | cores | computing | sending | on disk | waiting for input | its busiest thread | threads queued for a core | Gbit/s in / out | MB |
+|---|---|---|---|---|---|---|---|---|---|
+| source | 0.77 of 2 | 31% | 7% | 0% | 61% | 50% | 0.01 | 0.0 / 4.9 | 160 |
+| the busiest | 0.81 of 2 | 33% | 7% | 0% | 60% | 52% | 0.02 | 0.1 / 4.9 | 159 |
+| keeper | 0.19 of 2 | 9% | 0% | 0% | 90% | 11% | 0.00 | 0.9 / 0.0 | 73 |
+| the busiest | 0.22 of 2 | 11% | 0% | 0% | 89% | 19% | 0.00 | 0.9 / 0.1 | 73 |
+| relay | 3.26 of 12 | 21% | 7% | 0% | 73% | 34% | 0.00 | 6.9 / 44.0 | 195 |
+| the busiest | 5.65 of 12 | 32% | 15% | 0% | 53% | 52% | 0.00 | 6.7 / 90.6 | 274 |
+| receiver | 1.25 of 2 | 62% | 0% | 0% | 37% | 55% | 0.15 | 6.5 / 0.0 | 70 |
+| the busiest | 1.38 of 2 | 68% | 0% | 0% | 31% | 65% | 0.22 | 6.7 / 0.0 | 72 |
+| monitor | 0.20 of 2 | 10% | 0% | 0% | 90% | 19% | 0.00 | 0.0 / 0.0 | 34 |
+| the busiest | 0.20 of 2 | 10% | 0% | 0% | 90% | 19% | 0.00 | 0.0 / 0.0 | 34 |
+
+**Why the last were last.** They had the longest way: 17.4 hops, against 8.0 for the rest. No honest relay's thread was over about half busy, and the tail did not grow with time.
+That depth was a fault of the branch's planner. Two relays could not be kept within their cards at the declared rate, and it made one stream 19 hops deep in trying, where 13 would do.
+
+**The lab's liar** parsed and framed each link's copy of a parcel anew, which took 1 to 1.5 ms a flight for nine children. It now forges a parcel once, in about 0.6 ms, and is still charged for that.
+
+**Memory.** The run took about 62 GB at its height. Under load a receiver held 37 MB of its own and a relay about 200, which is near the shares that they declare. So 2 s should take 80 to 90 GB. **We have not run that,** as it needs an idle host for about a quarter of an hour.
+
+**A death,** on a quarter of the grid and dilated 400 times: 11 receivers waited up to 540 ms, and the rest about 40. Each of the 11 had two uplinks, the dead relay and the quarantined liar, which has no dormant feeds. They lived on its repairs until the new plan, which came after 268 ms. Finding the link down took 214 of those. This is probably the stall that the prototype saw, and it is open.
+
 ## The first table
 
 **Every time here is dilated, 574 times on average, and none stands for real time.** The code is that of f9de6bff, which has the flow control of release 0.6.0. It is one run, of seed 1.
@@ -58,7 +114,7 @@ It adds one encoding (10 µs), a mixing at each relay (25 µs) and a decoding (3
 | 14 | 0.7% | 48.9 | 61.7 | 110.6 | 300.4 | 3.49 | 4.9 |
 | not traced | 0.2% | 188.9 | 352.9 | 376.9 | 381.5 |  |  |
 
-A hop takes 3.5 ms, of which the link has 1.0 and mixing 0.4. The other 2.1 ms are sealing, sending, the cards, opening, and waiting for the threads that do those. The trace does not split them.
+A hop takes 3.5 ms, of which the link has 1.0 and mixing 0.4. The other 2.1 ms are sealing, sending, the cards, opening, and waiting for the threads that do those. The trace did not split them then.
 
 ### What machines did
 
