@@ -160,6 +160,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [a-relays-hop](a-relays-hop.md): The cost and the delay of a relay's hop. Libraries and the kernel are 54 to 60% of it, and the changes that it lists should gain 10 to 15%.
 - [full-rate](full-rate.md): One receiver at 12,000 batches a second. It fell from 165–180 µs a batch to 70–76.
 - [lone-flights](lone-flights.md): What one lone flight touches at a receiver. It became 1.4 times cheaper, against an aim of 2.5.
+- [receiver-cost](receiver-cost.md): What a receiver's batch costs, and a design to lower that. None of it is built.
 - [full-flights](full-flights.md): What limits full flights. Batches became up to 8% cheaper. Both aims were missed.
 - [cold-memory](cold-memory.md): Cold memory is only a twentieth of a relay. Our guess that it was the cause was wrong.
 - [source-and-keepers](source-and-keepers.md): What a source and its keepers cost. A keeper became 1.5 times cheaper, and a source 1.4.

@@ -47,7 +47,7 @@ The window alone is in `catch-up-over-a-link-that-stalls`. Before, the receiver 
 
 Real, with stalls of 60 ms in nodes and lines, one run each: all but the window lost 869, and all but the messages lost 29. With everything, two runs lost 0 and 4.
 With stalls of 100 ms one run lost 206, **and the line had room for them.** A sender that runs for a quarter of the time and makes up 50 ms can use 81% of its line. Less loss and headers, that is 990 kB/s, or twice the need.
-Traces showed windows that still fell to their least, holes that had been refused coming late, and a second reader taking half of the line. Those were still open when this was written.
+That loss is still open. [The last section](#longer-stalls) has what was tried.
 
 ## Telling a stall from a queue
 
@@ -98,3 +98,39 @@ The overloaded relay's own queue is in that time, and so is a read from a keeper
 
 **After a surge** to 2.5 times its load, a simulated mesh is back under 50 ms within 2 to 3 s in four seeds, with single seconds of up to 154 ms later. One real run of 6fe581c7, at a fixed knee of 300 on a busy host, was back after 9 s of the 17 allowed.
 So the failure was not reproduced. `starved-mesh-at-twice-its-knee` had means of 360, 314, 339 and 406 in four seeds, with lean spares and the first rule for stalls.
+
+## Longer stalls
+
+**This is open, and none of the changes below is in the product.** Each figure is the batches that the far receiver lost of about 1,300 in one real run of the chain. Up to eight runs shared four cores of a busy host, and runs of one build differ by several hundred.
+
+| real, side by side | stalls of 60 ms | of 100 ms |
+| --- | --- | --- |
+| 0.6.0 | 950 | 768, and 450 at the near receiver |
+| 6fe581c7 | 107 | not run |
+| with the four mends above | 0, 0, 10 | 240, 247, 376 |
+| the same, with stalls of the nodes alone | not run | 78, 101, 0 |
+
+**The line has room.** A count of bytes at each emulated line showed that it nets 1,290 kB/s, and that its queue dropped a few percent at most. But the margin is thin. To outlast the second outage, the receiver must get about 775 kB/s
+for the 22 s in which it can fetch, and a stalled sender reaches 990. A few seconds at a low rate therefore lose batches, and traces showed three kinds of such seconds.
+
+1. **The window is cut.** It fell to 12 to 50 kB, and took seconds to grow back. In one run without a trace, the last line carried under 200 kB/s for 14 s. Stalls are learned only under a backlog, so the first cuts come before any is known.
+2. **A stalled relay still sends frames,** apparently because it counts as overloaded. A third of its answers then went as frames over the link that loses in bursts, where 1,000 kB/s brought about 25 batches a second.
+3. **A second reader at the same receiver goes first.** It had returned from its fallback at a later position, and took half of the line.
+
+| change, with stalls of 100 ms | real | simulated, seeds that lose |
+| --- | --- | --- |
+| none | 107, 286, 315, 372, 431, 594 | 4 of 24 |
+| Learn stalls always, and cut only once a queue has lasted two stalled round trips | 82 to 390 in seven runs | 0 of 16 |
+| The same, and forget the cuts when a stall is confirmed | 44 to 417 in six | |
+| The first change, and the oldest backlog gets eight times the share of later ones | 59 to 350 in four | |
+| A floor of the link's rate for a round trip and a stall, with later cuts and no frames on tight links | 0 to 297 in six, half of them with the larger share too | 0 of 24 |
+| The floor alone, with no second reader | 205 to 328 in four, against 357 and 404 without it | 0 of 24 |
+| The floor while the usual round trip is within two stalls, and no frames on tight links | 182, 232, 390; and 0, 58, 129 with stalls of 60 ms | 0 of 16 |
+| Never cut the window, as a bound | 0, 0, 214 | |
+
+The plain floor breaks `a_queue_of_seconds_that_repairs_cause_is_not_taken_for_a_longer_path`, as bursts at a deep queue pass for stalls. The narrower floor passes it.
+
+**Wrong guesses.** That the second reader was the main cause: without it, nine runs of nine lost over 200. That the simulator with the same stalls would show the real loss: it is much kinder.
+
+**What to try next.** Only the bound came near to holding, so the window is still the first suspect. The floor covered the least round trip and one stall, about 250 kB on the middle link, and the window sat there while the line was half idle.
+A round trip meets up to four stalls. A floor from the smoothed round trip would cover those, but needs another way to tell them from a queue.
