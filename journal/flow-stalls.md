@@ -134,3 +134,8 @@ The plain floor breaks `a_queue_of_seconds_that_repairs_cause_is_not_taken_for_a
 
 **What to try next.** Only the bound came near to holding, so the window is still the first suspect. The floor covered the least round trip and one stall, about 250 kB on the middle link, and the window sat there while the line was half idle.
 A round trip meets up to four stalls. A floor from the smoothed round trip would cover those, but needs another way to tell them from a queue.
+
+## The open loss, in the simulator
+
+`scenarios/failing/chain-of-narrow-lossy-links-with-long-stalls.toml` is an expected failure. Its nodes stand still for up to 200 ms and its lines for up to 100. Seven seeds of ten lose 6 to 272 batches, and it needs no second reader.
+With the load kept up for all 75 s, some seeds also catch up later than the lab allows when batches are kept for long. The lab's room takes no account of stalls, so part of that may be the judge's.
