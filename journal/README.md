@@ -12,9 +12,11 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [bursts](bursts.md): A burst of loss is covered by sending the same frames again. Spares need no longer be sized for runs of losses.
 - [cut-through](cut-through.md): A relay sends parts of a flight ahead of its statement. Long paths can have larger flights. The aim of 12,000 a second was still missed.
 - [small-batches](small-batches.md): Small batches share generations. Alone, a command of 100 B had taken 14,800 B on its last link.
+- [signed-copies](signed-copies.md): Small flights cost what they weigh. Two T1 lines had been unable to carry 200 commands a second.
 - [flight-size](flight-size.md): How large a flight is, against how long its batches wait. It set the first gap between flights, of 3 ms.
 - [lingering](lingering.md): A flight stays open for the time that the plan leaves. Batches share signatures and syncs, and a quiet stream never waits.
 - [within](within.md): A stream declares its time as `within_ms`. Flights fill from the first batch, and no relay has a say.
+- [lending](lending.md): A stream borrows idle room. Clumps had queued at their own source, on an idle mesh.
 - [admission](admission.md): A source admits a mix of sizes by separate buckets. A stream that declared 20 a second had got 16 through.
 
 ## Plans and detours
@@ -124,6 +126,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [badges](badges.md): A batch names its addressees by badges. A fork cannot give a command to another substation.
 - [large-groups](large-groups.md): A large group is named by a hash of its badges. That holds for groups of any size.
 - [denials](denials.md): Keepers deny that an expired batch was a receiver's. Others' batches give no false gap.
+- [addressed-only](addressed-only.md): A receiver that takes only what is addressed to it. None of it is built.
 - [receipts](receipts.md): Receipts come back when a publisher asks. A publisher learns which substations have a command.
 - [stated-receipts](stated-receipts.md): A consumer states what it took. A false "confirmed" had come 15 times in 34.
 - [replies](replies.md): Replies stay at the receiver until a writer asks. They survive a failover, with nothing to acknowledge.
@@ -170,6 +173,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [first-second](first-second.md): Why the first second of a load was slow. Random hold-offs spread the first lie's burst.
 - [prepared-heap](prepared-heap.md): The heap is prepared above its top. Past 256 MB, no prepared page had ever been used.
 - [full-load](full-load.md): Six sources at the full load on one machine. It was reached, with keepers in memory.
+- [one-stream-on-several-cores](one-stream-on-several-cores.md): Why one stream stops at 3,500 to 4,000 batches a second.
 - [growth](growth.md): What binds first as the mesh grows. It says what is flat, and what would keep it so.
 
 ## Measurements

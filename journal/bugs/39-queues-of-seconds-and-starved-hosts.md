@@ -93,7 +93,7 @@ I printed each round of each link's window, and each batch's asking, sending and
 | and the hold limited by a mean round trip, and a long way's holes given only to the busiest uplink | 3 of 32 | 700 |
 | and the feed kept, going by nonces | 0 of 32 | 567 |
 | the first three fixes as built, without the rule on the busiest uplink | 0 of 48, and then 1 of 32 new seeds | 509 |
-| and the window that doubles again | 0 of 96 | 352 |
+| and the window that doubles again | 0 of 96, and then 0 of 96 new seeds | 352 |
 
 **Wrong guesses.** I took each of the first causes for the whole, since each was plain in the trace. None moved the rate of loss, because repair could not have carried the stream even without them. Limiting the hold by round trips did nothing by itself either, as the far end's hold is in them.
 

@@ -124,7 +124,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [Batches from before a cut were lost on a long trunk that lost 42%](flow-heavier-loss-on-a-long-trunk.md)
 - [A new writer fell silent as it looked thousands of waits up](flow-new-writer-passes-over-its-holes-for-each-wait.md)
 - [Two scenarios pass their limits on latency](flow-two-scenarios-pass-their-latency-limits.md)
-- [Queued repairs can take a node past the promised memory](memory-queued-repairs-pass-the-promise.md)
+- [Queued repairs could take a node past the promised memory](memory-queued-repairs-pass-the-promise.md)
 - [What an absent subscriber lost was not reported](mesh-absent-subscribers-loss-is-not-reported.md)
 - [Ages are over a second too high after the log has halted](mesh-ages-too-high-after-a-halt.md)
 - [Dropping late answers costs fresh commands on a way that stutters](mesh-dropped-answers-on-a-stuttering-way.md)
@@ -142,6 +142,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A lower rate slowed the repair of what came before it](repair-lowered-rate-caps-repair.md)
 - [Two readers at one receiver, on a nearly full link](repair-reader-ahead-keeps-the-feed-on.md)
 - [Readers that resumed far apart lost batches on idle links](repair-readers-far-apart-lose.md)
+- [Holes that had been refused waited behind later ones](repair-refused-holes-wait-behind-later-ones.md)
 - [A reader of old batches starves the live one at its receiver](repair-replays-starve-the-live-reader.md)
 - [A reader's share of the store kept it behind for good](repair-share-of-the-store-caps-catching-up.md)
 - [Repair is slower than the stream on a long, lossy chain](repair-slow-on-a-long-uneven-chain.md)
@@ -165,6 +166,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A starved relay called sound links corrupting](links-old-sessions-datagrams-called-damage.md)
 - [A node that was restored from before two renamings of its links stayed cut off](links-renamed-twice-strand-an-old-disk.md)
 - [A relay with about 1% of a core lost sessions](links-starved-relay-loses-sessions.md)
+- [A new session was slow to start under seconds of jitter](new-session-forgets-its-path.md)
 
 ## Naming liars
 
