@@ -381,6 +381,34 @@ fn a_batch_far_above_the_declared_size_holds_up_only_others_like_it() {
 
 /// Forty jobs of full batches are more than the source can hold.
 #[test]
+fn a_lone_command_commits_within_50_ms_while_a_job_runs_ahead() {
+    for rate in [100, 2000] {
+        let world = &mut World::new(1, 3);
+        world.order(|stream| (stream.rate, stream.batch_bytes) = (rate, 48_000));
+        offer(world, SOURCE, publish("first", 1));
+        let (payload, started, mut offered) = (Bytes::from(vec![7; 48_000]), world.now, 0);
+        let committed = |world: &World| world.extent(SOURCE).unwrap().next;
+        for command in (0..).map(|nth| format!("command-{nth}")) {
+            // The job keeps nearly as much waiting as the source holds.
+            while offered < committed(world) + 500 {
+                offered += 1;
+                let publish = Publish { payload: payload.clone(), ..publish("job", offered) };
+                world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+            }
+            let began = world.now;
+            numbering(world, &command);
+            assert!(matches!(offer(world, SOURCE, publish(&command, 1)), Outcome::Committed(_)));
+            assert!(world.now.since(began) <= ms(50), "{:?} at {rate}", world.now.since(began));
+            world.run(ms(30));
+            if world.now.since(started) >= ms(1000) {
+                break;
+            }
+        }
+        assert!(committed(world) > 2 * u64::from(rate), "the job did not run ahead: {}", committed(world));
+    }
+}
+
+#[test]
 fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
     for (rate, jobs) in [(2000, 1), (100, 1), (100, 40), (5, 40), (1, 3)] {
         let world = &mut World::new(1, 3);
