@@ -120,6 +120,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [Copies flood a long link that has narrowed](copies-flood-a-narrowed-link.md)
 - [Batches came as live after a stop and a cut](delivery-live-while-behind-after-a-stop.md)
 - [A line that fades again and again goes unused](flapping-lines-go-unused.md)
+- [A shaper that fades again and again goes unused](flapping-shapers-go-unused.md)
 - [A starved end passed for a slow line](flow-a-starved-end-passes-for-a-slow-line.md)
 - [Batches from before a cut were lost on a long trunk that lost 42%](flow-heavier-loss-on-a-long-trunk.md)
 - [A new writer fell silent as it looked thousands of waits up](flow-new-writer-passes-over-its-holes-for-each-wait.md)

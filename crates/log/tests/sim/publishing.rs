@@ -379,7 +379,6 @@ fn a_batch_far_above_the_declared_size_holds_up_only_others_like_it() {
     assert_eq!(offer(world, SOURCE, sized("large", 2, 48_000)), Outcome::Committed(Some(3)));
 }
 
-/// Forty jobs of full batches are more than the source can hold.
 #[test]
 fn a_lone_command_commits_within_50_ms_while_a_job_runs_ahead() {
     for rate in [100, 2000] {
@@ -408,6 +407,7 @@ fn a_lone_command_commits_within_50_ms_while_a_job_runs_ahead() {
     }
 }
 
+/// Forty jobs of full batches are more than the source can hold.
 #[test]
 fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
     for (rate, jobs) in [(2000, 1), (100, 1), (100, 40), (5, 40), (1, 3)] {
