@@ -17,3 +17,9 @@ The earlier fix forgets the shaper once three times the rate has been delivered.
 | Now and then send a train that is longer than the bucket, and pause to pay for it | It seems the right one. The link must learn the bucket's depth, and the far end must time the train's end. |
 
 **Test.** `rate::the_good_seconds_of_a_flapping_shaper_are_used` in the link's tests is an expected failure. Its line passes 0.41 Mbit/s with a bucket of 60 or 200 ms, and about 16 with none or one of 30 ms.
+
+## A retry that lost
+
+The belief in a shaper lapsed after 2 s, and then after ever longer, and a line that had been seen wide was not taken for a shaper for 10 s. Both retries in the link's test fell in bad seconds, so 0.37 Mbit/s passed. On a steady shaper the retries sent 1.44 times its rate, where a test allows 1.2. A blind retry floods, and finds a good second only by chance.
+
+At 33 datagrams a second, loss takes 2 s to judge, so no rule that goes by loss can find a spell of 1 s. Not tried: about twice a second, send one train that is just longer than the bucket, and have the far end report the spacing of its last datagrams. Today it reports the closest gap, which the bucket always supplies.
