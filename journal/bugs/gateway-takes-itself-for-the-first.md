@@ -19,7 +19,10 @@ Found by a tester (a model) of [the gateway's notes](../gateway-refuses-or-doubt
 
 The logs are read beside the live subscription. The verdict is taken between the first prepare and its reply, so it comes before any command, and no batch ages unseen while it is awaited.
 
-**Price.** A substation that joins a mesh whose log is long, or has expired in part, confirms nothing for its gateway's first minute. So does one that cannot hear one of its streams. Its first command can wait a second.
+**My first form of it was wrong.** A tester (a model) took the command's stream from the receiver, and the gateway then found the other log clean. That was worse than before, since I no longer heeded that the receiver knew an earlier holder. Heeding that again would have left the case with a lost disk open.
+So the logs now count only if the receiver cannot have left a stream: the topology is at version 1, or the receiver takes as many streams as were ever made.
+
+**Price.** A substation that joins a mesh whose log is long, or has expired in part, confirms nothing for its gateway's first minute. So does one that cannot hear one of its streams, or takes only some of them in a mesh that has changed. Its first command can wait a second.
 
 **What stays.** Notes and logs are kept by receiver, so an RTU that is rewired to another receiver needs a minute's rest. IEC 104 gives an RTU no identity to go by. `orphans.rs` stays for RTUs' gateways of 0.6.0, and still covers a master's gateway that has not restarted.
 

@@ -3,21 +3,21 @@
 //! One that has lost its predecessor's [notes](crate::notes) looks just like a new installation's, even to its receiver, whose
 //! disk may be new too. Only the logs outlast both, and a gateway gives no command that is not in one.
 
-use rankcast_client::{Endpoint, Kind, Position, Start, Subscriber};
+use rankcast_client::{Endpoint, Kind, Position, Start, Subscriber, proto::Description};
 
 use crate::message::Request;
 
 /// The longest log that is read for this. It may hold large batches, and the line may be narrow.
 const MOST_BATCHES: u64 = 1_024;
 
-/// Whether each of the `streams` shows, from its first batch on, that it has committed no command for this receiver.
-pub async fn has_had_no_command(receiver: Endpoint, streams: Vec<String>) -> bool {
-    for stream in streams {
+/// Whether each stream that the `node` has ever taken shows, from its first batch on, that it has committed no command for it.
+pub async fn has_had_no_command(receiver: Endpoint, node: Description) -> bool {
+    for stream in node.streams {
         if read_without_command(&receiver, stream).await.is_none() {
             return false;
         }
     }
-    true
+    node.has_left_no_stream
 }
 
 async fn read_without_command(receiver: &Endpoint, stream: String) -> Option<()> {

@@ -135,7 +135,7 @@ impl Gateway {
         let instant = |time: Duration| Instant::now() + (time - then);
         let mut is_first = JoinSet::new();
         if blind_until.is_some() {
-            is_first.spawn(first::has_had_no_command(receiver.clone(), subscribed.clone()));
+            is_first.spawn(first::has_had_no_command(receiver.clone(), node));
         }
         let mut tickets = Tickets::new(blind_until.map(instant));
         for (ticket, command, until) in unanswered {

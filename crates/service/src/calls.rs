@@ -96,6 +96,7 @@ impl Rankcast for Calls {
                 .get(&id)
                 .map(|node| format!("{:?}", node.role).to_lowercase())
                 .unwrap_or_default(),
+            has_left_no_stream: mesh.version == 1 || carried.clone().count() == usize::from(mesh.unused.2.0),
             rates: carried.clone().map(|(_, stream)| stream.rate).collect(),
             streams: carried.map(|(_, stream)| stream.name.clone()).collect(),
             topology_version: mesh.version,

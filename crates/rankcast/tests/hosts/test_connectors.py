@@ -741,6 +741,31 @@ def test_the_history_shows_a_removed_receiver_that_missed_a_command_for_everyone
     assert "receiver-2" in table
 
 
+def test_a_gateway_whose_receiver_has_left_a_stream_is_not_the_first_by_the_other_logs(grid):
+    plant, master = Plant(grid, "--streams", "2"), BareMaster()
+    eventually("a confirmation", lambda: master.set(0) == CONFIRMED)
+    rtu = BareRtu(plant)
+    master.send(1)
+    slow = rtu.take()
+    plant.notes.unlink()
+    for side in ["rtu", "master"]:
+        plant.gateways.pop(side).kill()
+    grid.edit('name = "receiver-1"\n', 'name = "receiver-1"\ntakes = ["south"]\n')
+    grid.ok("topology", "apply", "--yes", "--all")
+    for side, words in [("rtu", SIDES["rtu"]), ("master", SIDES["master"].replace("-1", "-2"))]:
+        with (grid / f"{side}.log").open("w") as log:
+            grid.process([RANKCAST, "gateway", "iec104", *words.split()], stderr=log)
+    rtu = BareRtu(plant)
+    eventually("the master's gateway", lambda: "listening" in plant.log("master"))
+    master = BareMaster()
+    master.send(1)
+    again = rtu.take()
+    rtu.answer(slow, CONFIRMED | NEGATIVE)
+    rtu.answer(again, CONFIRMED)
+    eventually("its end", lambda: re.search("by the RTU|for an equal command", plant.log("master")))
+    assert "by the RTU" not in plant.log("master")
+
+
 MASTERS, DISK, NOTES = "the master's gateway", "the receiver's disk", "the notes"
 
 
