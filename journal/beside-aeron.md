@@ -35,3 +35,17 @@ The emulator had to change too, since Aeron sends lone packets where the others 
 | **`rusteron-media-driver`** | Built. It compiles Aeron's own C driver and client. CI pays for that with CMake and libclang. |
 
 Relays pass each datagram on as it comes, and do not put messages together first as the trial's did.
+
+## My first set-up was unfair to it
+
+I gave each driver a core, and left everything else free to run anywhere. The emulator's threads run at real-time priority, so I suspect that they woke on their senders' cores and took them. Keeping all else off those cores (`cores.rs`) changed the result as below. The two sets ran on different virtual machines of 32 AMD EPYC cores, three runs each.
+
+| p99.9, ms | all else free (50c7a027) | all else kept off (83103b66) |
+| --- | --- | --- |
+| no loss, 3,500 a second | 11, 70, 712 | 9, 340, 28 |
+| no loss, 5,000 | messages missing in all three | 70, 370, 179 |
+| 1% loss, striped, 3,000 | messages missing in all three | 51, 43, 47 |
+
+The first column would have let us claim a win at 1% loss. I doubted it only because the first trial had done far better.
+
+**The aim of twice Aeron's rate at 1% loss is missed, and so is matching it on clean links.** [The manual](../docs/alternatives.md#aeron) has the runs. No work on speed has been done yet: [the source's one thread](one-stream-on-several-cores.md) is what stops a stream.
