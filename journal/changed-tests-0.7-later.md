@@ -1,6 +1,6 @@
 # Tests that changed after 6fe581c7: two second readings
 
-Two readers (models) judged each test that was changed or deleted. The first read up to bfeb83c6, and the second from there to d0b372e5. The first also read the later changes to the log's and the plan's tests, and came to the same verdicts. Neither wrote what it judged.
+Two readers (models) judged each test that was changed or deleted. The first read up to bfeb83c6, and the second from there to 39097747. The first also read the later changes to the log's and the plan's tests, and came to the same verdicts. Neither wrote what it judged.
 The question was whether a test is as strict about its promise as before. The verdicts come from reading, and no test was run against a broken build.
 
 **Neither reader refused a change.** Three check a little less than before, and are marked below.

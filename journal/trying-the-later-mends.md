@@ -41,17 +41,17 @@ This ran on a working build that had [the lending](lending.md), beside 6fe581c7.
 | full batches without end | undeclared | 1.6, 0.6 | 1.25, 1.25 |
 | 20 full batches every 7 s | undeclared | 1.7, 0.7 to 1.0 | 0.76, 0.77 |
 
-No batch was lost. The greedy stream's keeper held at most 9.5 MB, against 9.2 before. No disk was run to its limit. Beside a job of large batches, none of 500 commands was stale, and the oldest took 0.2 s.
+No batch was lost. A debug build of 6231a412 repeated all but the fourth row, with 0.15, 0.19, 0.15 and 0.7 s. The greedy stream's keeper held at most 9.6 MB, against 9.2 before. No disk was run to its limit. Beside a job of large batches, none of 500 commands was stale, and the oldest took 0.2 s.
 
 ## Denials
 
 A receiver was off while 30 to 200 batches expired. They went to it by name, to everyone, to a group of 2 and one of 42, and to others. Every batch of its own came as a gap, and every other as `passed`.
-That also held after a failover, after all the log's nodes were killed at once, after each keeper lost its disk in turn, after the receiver lost its own, and when it changed groups twice while it was off. No liar took part.
+That also held after a failover, after all the log's nodes were killed at once, after each keeper lost its disk in turn, after the receiver lost its own, and when it changed groups twice while it was off. All seven cases gave the same on 6231a412. No liar took part.
 
 ## The first gateway
 
 A command was open when the gateway and its notes were lost. The successor rightly doubted after 1,500 more batches, after 300 for another receiver, after a second restart, and when it began with no keeper in reach and a new disk at its receiver.
-**It took itself for the first when its receiver had been moved to another stream,** and gave the old answer for a new command. 6fe581c7 doubted there. [The bug's entry](bugs/gateway-takes-itself-for-the-first.md) says what became of it.
+**It took itself for the first when its receiver had been moved to another stream,** and gave the old answer for a new command. 6fe581c7 doubted there. [The bug's entry](bugs/gateway-takes-itself-for-the-first.md) has the mend, which the tester read and did not run.
 
 ## A dead consumer, and tables
 
