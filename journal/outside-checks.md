@@ -2,6 +2,44 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Toward 0.7.0: after the mends to rates, repair and denials
+
+A model that wrote none of the code ran both outside judges, with no rule changed and each seed once. The builds were optimized, without LTO, and the Python client was that of de92253b throughout.
+It had six cores of a machine with a load of 120 to 940, and three for 7c92d674. At the higher rates those cores were full, and the worst thread waited for one for 37 to 59% of the time.
+
+The third judge covers the promises in [the next section's table](#toward-070). `checker/run` adds refusals above t, the time of naming, reports on links, alarms, and bounds on memory and disk.
+With `--commands` it judges addresses, receipts and replies. The next section also defines *crashes*, *chain*, *mixed*, *short* and the rate.
+
+| build | run | seed | rate | acknowledged | delivered | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| de92253b | 1% loss, short: crashes, snapshots, liars | 8101 | 300 | 17,126 | 185,336 | held |
+| | `checker/run --commands --duration 60` | 8102 | 300 | 16,840 | 74,408 | **`confirmed_at_last` broke** |
+| | mixed, 1% loss, short: crashes, snapshots, liars | 8103 | 250 | 11,690 | 129,019 | held |
+| | applications, short: crashes, failovers, spares, liars, long outages | 8104 | 200 | 13,032 | 121,255 | held |
+| | chain, short | 8105 | 60 | 4,876 | 45,062 | held |
+| | `checker/run --duration 60` | 8106 | 500 | 32,320 | 228,778 | held |
+| | applications, mixed, 1% loss, short: crashes, failovers, snapshots, liars, long outages | 8107 | 150 | 11,081 | 125,573 | **`G6 every_batch` broke** |
+| | `checker/run --commands` | 8108 | 100 | 8,417 | 36,411 | held |
+| | short: one of two trunks behind a queue of 3 s | 8109 | 100 | 3,800 | 42,498 | held |
+| | batches of up to 64 B, 1% loss, short: crashes, snapshots, liars, bad links, as the format goes from 6 to 7 | 8110 | 1,000 | 35,824 | 404,482 | held |
+| 7c92d674 | `checker/run --commands --duration 60` | 8111 | 100 | 5,141 | 22,440 | held |
+| | mixed, 1% loss, short: crashes, snapshots, liars | 8112 | 80 | 3,770 | 47,146 | held |
+| | `checker/run --duration 60` | 8113 | 100 | 7,004 | 50,190 | held |
+| | chain, short | 8114 | 40 | 2,670 | 25,676 | held |
+
+No run delivered wrong bytes, skipped in silence, lost a batch that a subscriber was owed, gave an early receipt or named an honest relay. Naming took at most 0.16 s where it was timed.
+We read the records of both breaches, and found no fault of the product in either. Their verdicts stand, and neither seed was run again.
+
+**In 8102 the checker's consumer was too slow for its own deadline.** `sub-6` was away for 43 s, and came back about 12,000 batches behind. It read the last command 1.6 s after the 25 s wait for that had ended, so all three kinds of receipt rightly lacked it.
+While it caught up, it spent about 5% of its time waiting for events. The rest went in equal parts to its own sleeps, and to calls of `reply`, which took about 1 ms each on the full cores. We did not compare that time with 0.6.0's.
+
+**In 8107 the only monitor was away for longer than the log kept batches.** It was down for 48 s, ran for 1.3 s, and was paused for 52 s. The history lacks 8,316 batches, all at least 39 s old at its return, with `keep_s` = 35.
+[The manual](../docs/history.md) says that such batches have no record, and the rule does not know of that. We started that monitor alone afterwards, and `audit` reported every missing range as missing or unknown.
+That run also noted 14 failed waits for expired batches, and 9 waits that a restarted receiver still lacked. The judge excuses both in a short run, and we did not trace them.
+
+**Not covered.** We did not try the two open losses, behind long stalls and behind a shaper that flaps. Nor did we try the full load, several machines, real power cuts, disturbed clocks, full disks, restarts of a log or the gateway.
+Borrowed room and signed copies over narrow last hops came after de92253b, so only the four slower runs had them, and none of those aimed at them.
+
 ## Toward 0.7.0
 
 A model that wrote none of the code recorded what clients sent and got back while real processes failed, and judged each record. It had three cores of a machine with a load of 50 to 300, so rates were low, and some runs starved.
