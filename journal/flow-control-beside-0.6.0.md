@@ -79,3 +79,19 @@ The aim of 90% at twice the knee is met, and the aim of coming back after a surg
 The knees are not to be trusted. 262 means only that the first trial, at 300, failed, and that trial ran while the longest path started on the other cores. Both builds deliver about 500 a second when they are overloaded.
 So 0.6.0 was tried at two fifths of what it can carry, and the new build, in its two failures, at two thirds and at five sixths. The third pair alone had equal loads, and there 0.6.0 was a little better.
 The next comparison should fix the knee at 450 for both, and run alone.
+
+## Again, after the mends for losses
+
+This set has 44b80161 (0.6.0) and 39097747, in turns, on a virtual machine of 32 AMD EPYC cores. Each load lasts 8 s on a new seed, with 1% loss, a lasting liar and logs in memory. Every run kept every promise.
+**The host was very busy:** in each series of about 40 s, the machine's processors together waited 245, 308 and 66 s for the host's under 0.6.0, and 422, 102 and 102 s under the new build. So no rate can be read from these.
+
+| load | build | p50, ms | p99.9, ms | by repair | a relay's µs for a batch |
+|---|---|---|---|---|---|
+| a tenth of the grid, 300 a second | 0.6.0 | 409, 513, 106 | 1,281, 2,287, 1,599 | 20, 64, 5% | 1,599, 1,492, 1,381 |
+| | new | 5,612, 2,562, 3,194 | 8,581, 5,611, 6,540 | 75, 30, 40% | 2,642, 2,338, 2,235 |
+| twelve hops, 3,000 | 0.6.0 | 53, 199, 32 | 202, 2,263, 61 | 0, 38, 0% | 352, 326, 337 |
+| | new | 626, 36, 35 | 2,324, 102, 61 | 79, 0, 0% | 328, 346, 354 |
+| 6 sources, 4 relays and 4 receivers, 6,000 | 0.6.0 | 1,995, 525, 24 | 3,406, 1,980, 110 | 60, 46, 0% | 441, 362, 389 |
+| | new | 1,725, 26, 34 | 3,218, 191, 747 | 71, 0, 9% | 442, 356, 413 |
+
+The two smaller meshes follow the host's waits, and cost the same under both builds. **The tenth does not: the new build is far worse in all three runs,** also where its host was the quieter. Its relays take 60% more time for a batch. The cause has not been traced.
