@@ -1,6 +1,6 @@
 # Queued repairs could take a node past the promised memory
 
-**Mended.** Found by the lead (a model), by adding up the limits. No process was seen to take that much.
+**Mended.** Found by a reader (a model), by adding up the limits. No process was seen to take that much.
 
 The promise is 864 MiB for queues and store, with two streams and the defaults. The manual's limits for a thread seemed to add up to 893 MiB, or 957 at a relay. That sum gave every role every queue, but a source gets no frames and a relay no publishers. By role, they come to 861 MiB at most. `the_limits_of_queues_and_store_add_up_to_no_more_than_is_promised` checks that.
 
