@@ -14,6 +14,7 @@ mod hostile;
 mod junk;
 mod keeping;
 mod lag;
+mod last_resort;
 mod lines;
 mod metered;
 mod monitoring;
