@@ -225,6 +225,10 @@ impl Window {
             Phase::SlowStart => {
                 (PACKETS.1 * self.packet).max((self.most_feed - path.feed_rate) * usual.as_secs_f64())
             }
+            // Stalls add up in ways that no allowance covers, and each would cut it further.
+            _ if path.rate.is_finite() && self.is_held_up_by_stalls() => {
+                path.rate * (self.base() + self.stalls.longest).as_secs_f64()
+            }
             _ => 0.0,
         };
         // A tenth of the feed adds little to a path that is full.
@@ -295,6 +299,11 @@ impl Window {
             Phase::SlowStart => self.size * growth(1.0),
             Phase::Avoidance { step } => self.size * growth(step),
         };
+    }
+
+    /// Whether there are stalls, and the usual round trip is no longer than one each way would make it.
+    fn is_held_up_by_stalls(&self) -> bool {
+        self.stalls.longest > TARGET && self.smoothed <= self.base() + 2 * self.stalls.longest
     }
 
     /// A round trip with no queue, and the queue that messages may add.

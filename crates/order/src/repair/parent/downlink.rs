@@ -254,7 +254,7 @@ impl Downlink {
                 // But spares take room, which is what a backlog lacks on a link that cannot carry it at top speed.
                 let is_tight =
                     out.path(self.link).rate.is_some_and(|rate| rate < CATCH_UP * routes.load as u64);
-                let busy = (busy || pass.is_busy) && (!is_tight || out.is_overloaded());
+                let busy = (busy || pass.is_busy) && !is_tight;
                 let is_in_vain = self.unacked.failing_since.is_some_and(|since| now >= since + 3 * ASK_LIFE);
                 if is_in_vain || !busy && self.unacked.loss > 0.5 {
                     (self.unacked.loss, self.unacked.failing_since) = (0.0, None);
