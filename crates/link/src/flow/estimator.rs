@@ -57,6 +57,10 @@ pub(crate) struct Estimator {
     timed: Time,
     /// When it last seemed to widen, and from what.
     widened: Option<(Time, f64)>,
+    /// While it is taken for a shaper: when to try whether that has widened. And how long the last such wait was.
+    retry: (Option<Time>, Duration),
+    /// Until when it is not taken for one, as it has lately been far wider, and may well be again.
+    flaps_until: Time,
     policer: Policer,
     /// The counts of the last [`SPAN`], round trip and queue, the oldest first, each with the rate that was kept to.
     history: VecDeque<(Time, Sent, f64)>,
@@ -73,6 +77,8 @@ impl Estimator {
             line: None,
             timed: now,
             widened: None,
+            retry: (None, Duration::ZERO),
+            flaps_until: now,
             policer: Policer::new(terms.loss()),
             history: [(now, sent, terms.rate())].into(),
             lowered: now,
@@ -135,6 +141,11 @@ impl Estimator {
         if let Some(far) = news.pulsed.and(news.arrivals).filter(|far| far.line > 0) {
             self.hear_line(now, far.line, news);
         }
+        // A shaper's bucket hides a wider line from probes, and steps of a few percent would miss a short spell of it.
+        if self.retry.0.take_if(|at| now >= *at).is_some() && self.policer.limit().is_some() {
+            self.widened = self.widened.map(|(_, rate)| (now, rate));
+            self.policer.restart(now, news.round_trip, None);
+        }
         self.policer.update(now, sent, news, self.line.unwrap_or(self.declared_rate), self.line.is_some());
     }
 
@@ -173,9 +184,10 @@ impl Estimator {
             && line
                 < kept * if self.line.is_some() || self.widened.is_some() { USE * USE } else { 1.0 / ALIKE };
         // No bucket is so deep that a line would go on delivering several times as much.
-        self.widened.take_if(|(at, rate)| {
-            delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY && self.policer.limit().is_none()
-        });
+        if self.widened.take_if(|(_, rate)| delivered > 2.0 * WIDER * *rate).is_some() {
+            (self.flaps_until, self.retry) = (now + MEMORY, (None, Duration::ZERO));
+        }
+        self.widened.take_if(|(at, _)| now >= *at + MEMORY && self.policer.limit().is_none());
         let policed = match self.line {
             Some(known) if line > known * ALIKE => {
                 self.widened = self.widened.or((line > known * OUTLIER).then_some((now, known)));
@@ -184,9 +196,13 @@ impl Estimator {
             }
             // A shaper's token bucket lets a few datagrams through at once, whenever it has been sent less than it may.
             _ if is_narrower
+                && now >= self.flaps_until
                 && self.widened.is_some_and(|(_, rate)| line < rate * WIDER && rate < line * WIDER) =>
             {
                 (self.line, self.widened) = (None, Some((now, line)));
+                let wait = (self.retry.1 * 3 / 2)
+                    .clamp(2 * SPAN + 8 * round_trip, MEMORY.max(2 * SPAN + 8 * round_trip));
+                self.retry = (Some(now + wait), wait);
                 Some(line)
             }
             _ if is_narrower => {

@@ -315,3 +315,31 @@ fn a_fast_link_holds_no_more_than_a_few_megabytes() {
     let (pair, gauge) = link(10, |terms| terms.capacity = Some(10_000_000_000));
     assert_eq!(gauge.room(pair.now, Priority::Backlog, 0), Room::Now(rankcast_wire::flow::MOST_HELD));
 }
+
+/// The bits a second that a line takes from a backlog, if it has 0.4 Mbit/s for 2 s in every 3 and 50 in the third. Its token
+/// bucket holds so many milliseconds.
+fn passed_by_a_flapping_line(tokens: u64) -> f64 {
+    let (mut pair, gauge) = link(1, |terms| terms.capacity = Some(50_000_000));
+    let load = Load { flight: 7, backlog: MESSAGES };
+    (pair.line[0], pair.tokens) = (Some(400_000), ms(tokens));
+    run(&mut pair, &gauge, load, 5_000);
+    let mut passed = 0.0;
+    for (bits, span) in [(50_000_000, 1_000), (400_000, 2_000)].repeat(8) {
+        pair.line[0] = Some(bits);
+        passed += run(&mut pair, &gauge, load, span).1 * span as f64 / 24_000.0;
+    }
+    passed
+}
+
+#[test]
+fn the_good_seconds_of_a_flapping_line_are_used() {
+    let passed = passed_by_a_flapping_line(0);
+    assert!(passed > 10e6, "{passed}");
+}
+
+#[test]
+fn the_good_seconds_of_a_flapping_shaper_are_used() {
+    // Its bucket holds two datagrams.
+    let passed = passed_by_a_flapping_line(60);
+    assert!(passed > 2e6, "{passed}");
+}
