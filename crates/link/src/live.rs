@@ -101,7 +101,7 @@ impl Live {
         let acks = self.connection.take_acks();
         let time = |at: Instant| Time((at - origin).as_micros() as u64);
         let sample = acks.newest.zip(acks.least).map(|((sent, last), least)| {
-            let (late, base) = (self.sender.repeats.lateness(time(sent)), self.sender.window.base());
+            let (late, base) = (self.sender.repeats.lateness(), self.sender.window.base());
             let [last, least] = [last, least].map(|it| it.saturating_sub(late).max(it.min(base)));
             Sample { sent: time(sent), last, least, packets: acks.packets }
         });

@@ -58,8 +58,6 @@ pub(crate) struct Repeats {
     /// The next to be due comes first. These are the bytes of all their copies.
     waiting: VecDeque<Copies>,
     waiting_bytes: usize,
-    /// When the newest batch that has been copied was first sent, and the time that its copies were spread over.
-    copied: (Time, Duration),
     /// While a message is unacknowledged: when a packet last left, and the pings since the last acknowledgement.
     silence: Option<(Time, u32)>,
 }
@@ -68,9 +66,9 @@ impl Repeats {
     /// A session's first datagram may end the handshake. QUIC resends it after three round trips, and a silent neighbour
     /// is given up after two and some time. So it is copied too, where that time is under a round trip.
     pub fn new(terms: &Terms) -> Self {
-        let (loss, waiting, waiting_bytes, copied, silence) = Default::default();
+        let (loss, waiting, waiting_bytes, silence) = Default::default();
         let (round_trip, owed) = (terms.round_trip, (terms.round_trip > LEAST_PATIENCE).into());
-        Self { loss, round_trip, owed, waiting, waiting_bytes, copied, silence }
+        Self { loss, round_trip, owed, waiting, waiting_bytes, silence }
     }
 
     /// Takes the bytes that QUIC has just found lost. It resends before it sends anything new.
@@ -107,7 +105,6 @@ impl Repeats {
         };
         let (batch, gap) = (Bytes::copy_from_slice(&batch[..len]), spread / copies);
         self.waiting_bytes += len * copies as usize;
-        self.copied = (now, spread);
         self.queue(Copies {
             batch,
             segment,
@@ -118,9 +115,9 @@ impl Repeats {
         });
     }
 
-    /// How much of the round trip of a packet that was `sent` then may be the wait for a copy.
-    pub fn lateness(&self, sent: Time) -> Duration {
-        if sent <= self.copied.0 { self.copied.1 } else { Duration::ZERO }
+    /// How much of a round trip may be the wait for a copy, or for an acknowledgement that is not lost.
+    pub fn lateness(&self) -> Duration {
+        if matches!(self.loss, Loss::Heavy(_)) { self.round_trip / 4 } else { Duration::ZERO }
     }
 
     /// Whether a copy is due. One that is not `marked` and that the link has had no room for is dropped. Later, it would pass for
