@@ -32,7 +32,19 @@ const LONG_HEADER: u8 = 0x80;
 #[derive(Clone)]
 pub(super) struct Numbering {
     mask: Arc<dyn HeaderKey>,
-    next: Arc<AtomicU64>,
+    opened: Arc<Opened>,
+}
+
+/// What the packets that have proved authentic say.
+#[derive(Default)]
+struct Opened {
+    next: AtomicU64,
+    /// The id that the last was addressed to, or 0.
+    id: AtomicU64,
+}
+
+fn id_of(packet: &[u8]) -> u64 {
+    packet.get(1..).and_then(<[u8]>::first_chunk::<ID_BYTES>).map_or(0, |&id| u64::from_le_bytes(id))
 }
 
 /// What a finished handshake has settled.
@@ -52,13 +64,17 @@ impl Handshake {
 impl Numbering {
     /// One past the highest number that has proved authentic.
     pub(super) fn next(&self) -> u64 {
-        self.next.load(Relaxed)
+        self.opened.next.load(Relaxed)
     }
 
     /// The number that a packet claims. Only its low bytes travel, so it is the nearest that ends in them.
     pub(super) fn read(&self, packet: &[u8]) -> Option<u64> {
         let numbered = |head: &&[u8; HEAD_BYTES]| head[0] & LONG_HEADER == 0 && head[1..].starts_with(MARK);
         let mut head = *packet.first_chunk().filter(numbered)?;
+        // An earlier connection's packet has another mask, and would seem to have a random number.
+        if ![0, id_of(&head)].contains(&self.opened.id.load(Relaxed)) {
+            return None;
+        }
         self.mask.decrypt(1 + ID_BYTES, &mut head);
         let low = &head[1 + ID_BYTES..][..=usize::from(head[0] & 3)];
         let (next, unsent_bits) = (self.next(), 64 - 8 * low.len());
@@ -84,12 +100,15 @@ impl HeaderKey for Numbering {
 /// An inbound key that notes what it opens.
 struct Opener {
     key: Box<dyn PacketKey>,
-    next: Arc<AtomicU64>,
+    opened: Arc<Opened>,
 }
 
 impl PacketKey for Opener {
     fn decrypt(&self, number: u64, header: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
-        self.key.decrypt(number, header, payload).inspect(|()| _ = self.next.fetch_max(number + 1, Relaxed))
+        self.key.decrypt(number, header, payload)?;
+        self.opened.next.fetch_max(number + 1, Relaxed);
+        self.opened.id.store(id_of(header), Relaxed);
+        Ok(())
     }
 
     fn encrypt(&self, number: u64, packet: &mut [u8], header_len: usize) {
@@ -152,15 +171,15 @@ impl Sharing {
 impl Session for Sharing {
     fn write_handshake(&mut self, buffer: &mut Vec<u8>) -> Option<Keys> {
         let mut keys = self.tls.write_handshake(buffer)?;
-        let numbering = Numbering { mask: keys.header.remote.into(), next: Arc::default() };
-        keys.packet.remote = Box::new(Opener { key: keys.packet.remote, next: numbering.next.clone() });
+        let numbering = Numbering { mask: keys.header.remote.into(), opened: Arc::default() };
+        keys.packet.remote = Box::new(Opener { key: keys.packet.remote, opened: numbering.opened.clone() });
         keys.header.remote = Box::new(self.numbering.insert(numbering).clone());
         Some(keys)
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
         let mut keys = self.tls.next_1rtt_keys()?;
-        keys.remote = Box::new(Opener { key: keys.remote, next: self.numbering.as_ref()?.next.clone() });
+        keys.remote = Box::new(Opener { key: keys.remote, opened: self.numbering.as_ref()?.opened.clone() });
         Some(keys)
     }
 
