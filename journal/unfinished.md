@@ -1,6 +1,6 @@
 # Work that waits in the history
 
-No change for speed goes in while a known loss is open. Two are: [long stalls](flow-stalls.md) and [a flapping shaper](bugs/flapping-shapers-go-unused.md).
+No change for speed goes in while a known loss is open. Three are: [long stalls](flow-stalls.md), [long bursts](bugs/flow-heavier-loss-on-a-long-trunk.md) and [a flapping shaper](bugs/flapping-shapers-go-unused.md).
 The commits below are ancestors of main, but **none of their changes is in its files.** Take one up with `git cherry-pick`. Most were rebased after their last test, and have not been compiled since.
 
 | commits | what they do | what was seen | what is left |

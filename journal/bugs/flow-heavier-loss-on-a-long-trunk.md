@@ -11,5 +11,7 @@ short last hop to 1.3 kB/s for 3 s, which held up heartbeats too. Besides, late 
 
 **Fix.** Only loss with steady delivery is put on trial, and copies are marked and take turns. [Loss that is the path's own](../flow-own-loss.md) has the traces and each change's gain.
 
-**Tests.** `scenarios/heavier-loss-on-a-long-trunk.toml` and `scenarios/long-bursts-on-a-long-trunk.toml`, with the limits and seeds that they had,
+**Tests.** `scenarios/heavier-loss-on-a-long-trunk.toml` and `scenarios/failing/long-bursts-on-a-long-trunk.toml`, with the limits and seeds that they had,
 and `runs_of_loss_never_lower_the_rate` in `crates/link`.
+
+**`long-bursts` is open again.** It held on 320 seeds at c43c3db4. At a232aefb, after the mends for stalls and shared queues, seed 22 loses 27 batches. Nobody has traced which change did that, or counted how many seeds fail. It is an expected failure again, with the same limits. `heavier-loss` still holds its sweep.

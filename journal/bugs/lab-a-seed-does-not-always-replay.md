@@ -16,3 +16,6 @@ Found by a developer, in the simulator. df1fb0e has it too.
 **Wrong guesses.** Damaged packets: the runs differ without them too. Resets alone: with one for each endpoint at most, four runs gave three results. Ids drawn from the seed: six runs gave two, as the masked bytes include TLS's own random ones.
 
 **Test.** `so_does_one_whose_packets_outlive_their_connections` compares four runs. Before the fix, six runs of its scenario gave five results.
+
+**It came back** once a new session inherited the last one's wait at gaps: six runs gave four results. A late packet of an earlier connection has the mark, so the sorter read a number from it with the wrong mask. That random number now decided more, by our reading; we did not trace it.
+The sorter now passes by what is addressed to another id than the last authentic packet was, and sixteen runs gave one result. Before a connection's first packet it still cannot tell.
