@@ -95,3 +95,12 @@ This set has 44b80161 (0.6.0) and 39097747, in turns, on a virtual machine of 32
 | | new | 1,725, 26, 34 | 3,218, 191, 747 | 71, 0, 9% | 442, 356, 413 |
 
 The two smaller meshes follow the host's waits, and cost the same under both builds. **The tenth does not: the new build is far worse in all three runs,** also where its host was the quieter. Its relays take 60% more time for a batch. The cause has not been traced.
+
+On a quiet host, where the waits were under 3 s, the tenth did not fall behind. So that gap shows only once the machine is overloaded. This set has the builds from before and after the mends for losses, and no 0.6.0.
+
+| a tenth of the grid | build | p99.9, ms | a relay's µs for a batch |
+|---|---|---|---|
+| 150 a second | 6fe581c7 | 94, 48, 49 | 1,597, 1,448, 1,571 |
+| | 2394acd6 | 47, 53, 77 | 1,515, 1,589, 1,563 |
+| 300 a second | 6fe581c7 | 230, 338, 427 | 1,295, 1,298, 1,421 |
+| | 2394acd6 | 102, 267, 183 | 1,249, 1,357, 1,248 |
