@@ -12,3 +12,4 @@ mod pair;
 mod rate;
 mod security;
 mod soft;
+mod stalls;
