@@ -118,7 +118,7 @@ impl Detector {
     pub fn load(&self, now: Time) -> Load {
         match self.state {
             State::Overloaded { .. } => Load::Overloaded,
-            State::Late { .. } if self.opened >= self.rested.0 && (128 & { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); *K } == 0 || self.is_busy(now)) => Load::Late,
+            State::Late { .. } if self.opened >= self.rested.0 => Load::Late,
             _ if self.is_busy(now) => Load::Busy,
             _ => Load::Prompt,
         }

@@ -15,7 +15,6 @@ pub(crate) struct Bucket {
     /// In microseconds.
     free_at: f64,
     kept: Duration,
-    grace: Time,
     /// Room that something waited for is kept this long, or a full link would never make up for a late timer.
     late: Duration,
     /// The most bytes that are kept.
@@ -24,7 +23,7 @@ pub(crate) struct Bucket {
 
 impl Bucket {
     pub fn new(rate: f64, depth: f64, late: Duration) -> Self {
-        Self { rate, free_at: 0.0, kept: BURST, grace: Time(0), late, depth }
+        Self { rate, free_at: 0.0, kept: BURST, late, depth }
     }
 
     pub fn rate(&self) -> f64 {
@@ -58,11 +57,10 @@ impl Bucket {
     /// Takes so many bytes, behind which `more_wait` or none do.
     pub fn spend(&mut self, now: Time, bytes: usize, more_wait: bool) {
         self.free_at = self.start(now) + 1e6 * bytes as f64 / self.rate;
-        if !more_wait && self.kept == self.late && crate::messages::knob(64) { self.grace = now + BURST; }
-        self.kept = if more_wait || crate::messages::knob(32) { self.late } else { BURST };
+        self.kept = if more_wait { self.late } else { BURST };
     }
 
     fn start(&self, now: Time) -> f64 {
-        self.free_at.max(now.0 as f64 - (if now < self.grace { self.late } else { self.kept }.as_micros() as f64).min(1e6 * self.depth / self.rate))
+        self.free_at.max(now.0 as f64 - (self.kept.as_micros() as f64).min(1e6 * self.depth / self.rate))
     }
 }

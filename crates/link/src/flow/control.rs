@@ -22,7 +22,6 @@ const HEAVY: f64 = 0.1;
 pub(crate) struct Control {
     pub reports: Reports,
     estimator: Estimator,
-    traced: Time,
     /// What pulses have said since the last update, if any came.
     heard: Option<Fates>,
     /// The neighbour's hold at the last update.
@@ -51,7 +50,6 @@ impl Control {
         Self {
             reports,
             estimator,
-            traced: now,
             heard,
             hold,
             least: Duration::MAX,
@@ -174,8 +172,6 @@ impl Control {
             loss: loss as f32,
         };
         outlook.message_rate = sender.window.rate();
-        static TR: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TR").is_ok());
-        if *TR && now >= self.traced + Duration::from_millis(900) && terms.rate().is_finite() && sending.all > 25e3 { self.traced = now; eprintln!("L {} rt{:?} sent {:.0}k feed {:.0}k rate {:.0}k loss {:.2} hold {}/{} line {:.0?} {}", now.0 / 100_000 % 10000, terms.round_trip, sending.all / 1e3, sending.feed / 1e3, self.estimator.rate() / 1e3, loss, conditions.near.hold.as_millis(), conditions.far.hold.as_millis(), self.estimator.line(), sender.window.trace()); }
     }
 
     /// How far the path reorders datagrams. Copies make the neighbour hold packets too, but for under half a round trip.

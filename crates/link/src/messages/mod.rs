@@ -72,4 +72,3 @@ fn number_of(topic: Topic) -> usize {
 fn topics_are_listed_by_number() {
     assert!(TOPICS.into_iter().map(number_of).eq(0..TOPICS.len()));
 }
-pub(crate) use window::knob;

@@ -78,7 +78,6 @@ struct Round {
 pub(crate) struct Window {
     packet: f64,
     declared: Duration,
-    capacity: f64,
     carries_log: bool,
     phase: Phase,
     size: f64,
@@ -105,14 +104,11 @@ pub(crate) struct Window {
     pace: Bucket,
 }
 
-pub(crate) fn knob(b: u32) -> bool { b & { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); *K } != 0 }
 impl Window {
-    pub fn trace(&self) -> String { format!("W {:.0}k fl {}k {:.5} base {:?} sm {:?} st {} bl {} pace {:.0}k", self.size / 1e3, self.flight / 1000, format!("{:?}", self.phase), self.base().as_millis(), self.smoothed.as_millis(), self.stalls.longest.as_millis(), self.is_backlogged, self.pace.rate()/1e3) }
     pub fn new(terms: &Terms) -> Self {
         Self {
             packet: terms.max_datagram as f64,
             declared: terms.round_trip,
-            capacity: terms.rate(),
             carries_log: terms.carries_log,
             phase: Phase::SlowStart,
             size: 0.0,
@@ -128,7 +124,7 @@ impl Window {
             flight: 0,
             is_backlogged: false,
             burst: 0,
-            pace: Bucket::new(UNLIMITED, MOST_BURST as f64, if knob(8) { HOLD } else { HOLD / 2 }),
+            pace: Bucket::new(UNLIMITED, MOST_BURST as f64, HOLD / 2),
         }
     }
 
@@ -233,19 +229,10 @@ impl Window {
             Phase::SlowStart => {
                 (PACKETS.1 * self.packet).max((self.most_feed - path.feed_rate) * usual.as_secs_f64())
             }
-            _ if knob(1) && path.rate.is_finite() => most,
-            _ if knob(2048) && path.rate.is_finite() && path.rate == self.capacity => most,
-            _ if knob(4096) && path.rate.is_finite() && path.rate == self.capacity => 2.0 * path.far.arrivals.map_or(0.0, |it| f64::from(it.delivered)) * (longest + self.stalls.longest).as_secs_f64(),
-            _ if knob(8192) && path.rate.is_finite() && self.stalls.longest > TARGET && self.smoothed <= self.base() + 2 * self.stalls.longest => path.rate * (self.base() + self.stalls.longest).as_secs_f64(),
-            _ if knob(16384) && path.rate.is_finite() && self.smoothed <= longest + self.stalls.longest => most / 2.0,
-            _ if knob(32768) && path.rate.is_finite() && self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest => path.rate * (self.base() + self.stalls.longest).as_secs_f64(),
-            _ if knob(65536) && path.rate.is_finite() && self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest => path.rate.min(2.0 * path.far.arrivals.map_or(0.0, |it| f64::from(it.delivered))) * (self.base() + self.stalls.longest).as_secs_f64(),
-            _ if knob(131072) && path.rate < 7.5e6 && self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest => path.rate * (self.base() + self.stalls.longest).as_secs_f64(),
             _ => 0.0,
         };
         // A tenth of the feed adds little to a path that is full.
         let share = path.feed_rate.min(path.rate) / 10.0 * (longest + TARGET).as_secs_f64();
-        let (least, most) = if knob(2) && path.rate.is_finite() { (4e6, 4e6) } else { (least, most) };
         self.size = self.size.max(least).max(share).min(most).max(PACKETS.0 * self.packet);
         let round_trip = self.smoothed.clamp(usual, usual.max(longest));
         let gain = if matches!(self.phase, Phase::SlowStart) { 2.0 } else { 1.25 };

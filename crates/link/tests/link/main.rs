@@ -12,4 +12,3 @@ mod pair;
 mod rate;
 mod security;
 mod soft;
-mod stalls;

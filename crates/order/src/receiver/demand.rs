@@ -48,8 +48,7 @@ impl Demand<'_> {
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach = if position == front.1 { reach } else { reach.min(it.prefetch.appetite() + outruns) };
             // Where processors are short, a batch that is fetched early only takes the time of one that is due.
-            let reach = if routes.is_way_busy && (512 & { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); *K } == 0 || !routes.routes().iter().all(|it| it.narrow)) && 16 & { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); *K } == 0 { reach.min(routes.busy_reach()) } else { reach };
-            if 1024 & { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); *K } != 0 { eprintln!("D {} {} pos {position} reach {reach} busy {} lost {} {:?}", now.0/1000%1000000, routes.mesh.nodes[&routes.node].name, routes.is_way_busy, self.lost, routes.two_round_trips()); }
+            let reach = if routes.is_way_busy { reach.min(routes.busy_reach()) } else { reach };
             let wants = self.wants(it, position == front.1, reach, &subscriptions.store, now);
             readers.extend(
                 (!wants.is_empty()).then_some((&*it, Reader { owner: it.owner, weight: 1.0, wants })),
