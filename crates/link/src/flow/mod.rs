@@ -19,5 +19,5 @@ pub(crate) use control::Control;
 pub use gauge::{LaneGauge, Ticket};
 pub(crate) use reports::{Report, Reports};
 pub(crate) use scheduler::Scheduler;
-pub(crate) use spacing::{Arrivals, Spacing};
+pub(crate) use spacing::{Arrivals, FASTEST_TIMED, Spacing};
 pub(crate) use totals::Fates;

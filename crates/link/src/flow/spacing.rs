@@ -13,6 +13,8 @@ use crate::datagram::{PULSE, slot_in};
 pub(super) const TIMED_BYTES: usize = 512;
 /// Hosts take datagrams that come closer together than this in one batch, so lines above 60 Mbit/s count as unlimited.
 const RESOLUTION: Duration = Duration::from_micros(200);
+/// The bytes a second of such a line.
+pub(crate) const FASTEST_TIMED: f64 = 1500.0 / RESOLUTION.as_secs_f64();
 /// So many gaps are remembered.
 pub(super) const GAPS: usize = 12;
 /// Jitter shortens some gaps. So the closest counts only if it beats the upper quartile by this factor.

@@ -14,7 +14,7 @@ use rankcast_wire::{Time, flow::HOLD};
 use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD, stalls::Stalls};
 use crate::{
     Terms,
-    flow::{Bucket, Report},
+    flow::{Bucket, FASTEST_TIMED, Report},
 };
 
 /// The bytes a second that it may grow to where the link has no limit.
@@ -229,6 +229,10 @@ impl Window {
             Phase::SlowStart => {
                 (PACKETS.1 * self.packet).max((self.most_feed - path.feed_rate) * usual.as_secs_f64())
             }
+            // One round can meet several stalls, and pass for a queue. On a faster line, this floor would fill a real one.
+            _ if path.rate < FASTEST_TIMED && self.is_held_up_by_stalls() => {
+                path.rate * (self.base() + self.stalls.longest).as_secs_f64()
+            }
             _ => 0.0,
         };
         // A tenth of the feed adds little to a path that is full.
@@ -299,6 +303,11 @@ impl Window {
             Phase::SlowStart => self.size * growth(1.0),
             Phase::Avoidance { step } => self.size * growth(step),
         };
+    }
+
+    /// Whether there are stalls, and they account for all that the usual round trip has beyond the least.
+    fn is_held_up_by_stalls(&self) -> bool {
+        self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest
     }
 
     /// A round trip with no queue, and the queue that messages may add.

@@ -47,8 +47,7 @@ impl Demand<'_> {
             let reach = shares[&position].max(it.prefetch.passes().min(outruns)).max(1);
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach = if position == front.1 { reach } else { reach.min(it.prefetch.appetite() + outruns) };
-            // Where processors are short, a batch that is fetched early only takes the time of one that is due.
-            let reach = if routes.is_way_busy { reach.min(routes.busy_reach()) } else { reach };
+            let reach = routes.busy_reach().map_or(reach, |most| reach.min(most));
             let wants = self.wants(it, position == front.1, reach, &subscriptions.store, now);
             readers.extend(
                 (!wants.is_empty()).then_some((&*it, Reader { owner: it.owner, weight: 1.0, wants })),
