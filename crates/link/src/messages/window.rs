@@ -231,7 +231,9 @@ impl Window {
             }
             // One round can meet several stalls, and pass for a queue. On a faster line, this floor would fill a real one.
             _ if path.rate < FASTEST_TIMED && self.is_held_up_by_stalls() => {
-                path.rate * (self.base() + self.stalls.longest).as_secs_f64()
+                // A shaper that has just faded passes for stalls, before the link's rate has followed it.
+                let delivered = path.far.arrivals.map_or(0.0, |far| f64::from(far.delivered));
+                path.rate.min(2.0 * delivered) * (self.base() + self.stalls.longest).as_secs_f64()
             }
             _ => 0.0,
         };
