@@ -47,7 +47,7 @@ The window alone is in `catch-up-over-a-link-that-stalls`. Before, the receiver 
 
 Real, with stalls of 60 ms in nodes and lines, one run each: all but the window lost 869, and all but the messages lost 29. With everything, two runs lost 0 and 4.
 With stalls of 100 ms one run lost 206, **and the line had room for them.** A sender that runs for a quarter of the time and makes up 50 ms can use 81% of its line. Less loss and headers, that is 990 kB/s, or twice the need.
-That loss is still open. [The last section](#longer-stalls) has what was tried.
+[Longer stalls](#longer-stalls) has what was tried on real processes, and [the last section](#the-loss-in-the-simulator) what mended the simulated loss.
 
 ## Telling a stall from a queue
 
@@ -101,7 +101,7 @@ So the failure was not reproduced. `starved-mesh-at-twice-its-knee` had means of
 
 ## Longer stalls
 
-**This is open, and none of the changes below is in the product.** Each figure is the batches that the far receiver lost of about 1,300 in one real run of the chain. Up to eight runs shared four cores of a busy host, and runs of one build differ by several hundred.
+**None of the changes below is in the product, and the later mends have not been run on real processes.** Each figure is the batches that the far receiver lost of about 1,300 in one real run of the chain. Up to eight runs shared four cores of a busy host, and runs of one build differ by several hundred.
 
 | real, side by side | stalls of 60 ms | of 100 ms |
 | --- | --- | --- |
@@ -135,7 +135,53 @@ The plain floor breaks `a_queue_of_seconds_that_repairs_cause_is_not_taken_for_a
 **What to try next.** Only the bound came near to holding, so the window is still the first suspect. The floor covered the least round trip and one stall, about 250 kB on the middle link, and the window sat there while the line was half idle.
 A round trip meets up to four stalls. A floor from the smoothed round trip would cover those, but needs another way to tell them from a queue.
 
-## The open loss, in the simulator
+## The loss in the simulator
 
-`scenarios/failing/chain-of-narrow-lossy-links-with-long-stalls.toml` is an expected failure. Its nodes stand still for up to 200 ms and its lines for up to 100. Seven seeds of ten lose 6 to 272 batches, and it needs no second reader.
-With the load kept up for all 75 s, some seeds also catch up later than the lab allows when batches are kept for long. The lab's room takes no account of stalls, so part of that may be the judge's.
+In `scenarios/chain-of-narrow-lossy-links-with-long-stalls.toml`, nodes stand still for up to 200 ms and lines for up to 100. It lost 6 to 272 batches in nine seeds of twelve. With the two mends below it holds on seeds 1 to 48.
+Commit f6d93e4e has every try behind a switch, with the traces.
+
+**The line has room.** A stall begins every 200 ms, and lasts for an even draw of that. The sender makes up 50 ms of it, which is what the line's queue holds. So it loses 150² / (2 × 200) = 56 ms in 200, and can use 72% of 1,400 kB/s.
+Less 8% of loss and about 5.5% of headers, that is 875 kB/s, or 45 batches a second. A line's own stalls delay datagrams and cost no room. The receiver needs about 704 batches in 24 s, which is 29 a second.
+
+**The main cause was not the window.** With a window of 4 MB the receiver still got only 32 batches a second, and its parent's link was often empty. A relay that wakes from a stall finds its frames late, and says *no time*.
+The receiver then fetched only 71 batches beyond its position. That bound goes by declared round trips. With stalls, and packets resent on two lossy hops, a batch took about 2 s. Each cause had hidden the gain from mending the other.
+
+Cells give the seeds that lose, and what they lose. The scenario cuts the chain at 46 s, and the harsher copies cut it at 41 and 38 s. A stall is the window's estimate of one.
+
+| reach | window | 46 s | 41 s | 38 s |
+| --- | --- | --- | --- | --- |
+| as before | as before | 9 of 12: 6 to 272 | | |
+| as before | never cut | 2 of 12: 24, 67 | 6 of 6: 4 to 34 | |
+| as before | 4 MB, with or without frames on tight links | 3 of 12: 3 to 67 | | |
+| unbounded | as before | 1 of 12: 35 | 4 of 12: 5 to 196 | |
+| unbounded | as before, and the bucket keeps its credit for 4 ms after the queue empties | | 2 of 12: 14, 39 | |
+| unbounded | never cut, with or without more credit in either bucket | 0 of 12 | 0 of 12 | |
+| a late worker with time to spare does not count as late | never cut | | 1 of 6: 23 | |
+| reckoned for 100 batches a second at least | never cut | | 0 of 6 | |
+| unbounded behind narrow uplinks | as before | | | 7 of 12: 4 to 275 |
+| the same | never cut | | 0 of 6 | 0 of 12 |
+| the same | A: at the declared rate, a floor of twice what is delivered | | | 0 of 12 |
+| the same | B: a floor of the rate for a round trip and a stall, while the usual round trip is within two stalls | | | 1 of 12: 7 |
+| the same | C: that floor, within one stall | | | 1 of 12: 39 |
+| the same | D: as C, for no more than twice what is delivered | | | 2 of 12: 6, 21 |
+| the same | E: half of the largest window, while the usual round trip is short | | | 1 of 12: 7 |
+| **the same** | **D, on lines under 60 Mbit/s** | **0 of 48** | | |
+
+**Why that rule for the reach.** With five times the stream and the lines, the cut at 41 s and floor C, five seeds of six lost 467 to 1,389 batches. Reckoning with 100 batches a second changed nothing there, and the rule for narrow uplinks lost none.
+The rule sees only the receiver's own uplinks. With a wide last hop behind the narrow ones, one seed of six lost one batch at 41 s, and none with the reckoning. A stalled relay still says *no time*, as one that is stopped within a round cannot tell that from work.
+
+**Why the window stays.** The hope was that a link with a rate needs none. But a declared rate may be wrong. Here a backlog runs for 12 s over a line with 30 ms of delay and a queue of 10 s. Cells have the frames' mean wait at the end in ms, over three or six seeds.
+
+| declared and real Mbit/s | as before | never cut at the declared rate | A | B | C | D |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 and 80 | 9 | **793** | **98** | 9 | | |
+| the same, and the far end stalls | 185 to 325 | 811 to 824 | 680 to 762 | 597 to 680 | 538 to 620 | 404 to 677 |
+| 12 and 3, and the far end stalls | 436 to 1,605 | 1,034 to 1,724 | 314 to 579 | 686 to 1,818 | 651 to 1,543 | 651 to 1,543 |
+
+Every floor harms the fast line, so the floor is only for lines that are slow enough to time. Never cutting a link that has any rate breaks four tests of the link, and so does E.
+C without the bound of D flooded a shaper that had faded from 50 to 0.4 Mbit/s, and its session ended. So no mechanism was deleted: one bound was narrowed, and one floor was added.
+
+**Found, and not mended.** The first column shows that a narrow undeclared bottleneck is already flooded if the far end stalls. The rig dates arrivals by when a stalled end reads them, so that is like a line that stalls.
+And with 150 ms of delay, a line of 80 Mbit/s that is declared as 1,000 kept a queue of 2.5 s, with no stalls at all. Neither was traced.
+
+With the load kept up for all 75 s, some seeds used to catch up later than the lab allows when batches are kept for long. The lab's room takes no account of stalls, so part of that may be the judge's. That was not run again.
