@@ -185,3 +185,5 @@ C without the bound of D flooded a shaper that had faded from 50 to 0.4 Mbit/s, 
 And with 150 ms of delay, a line of 80 Mbit/s that is declared as 1,000 kept a queue of 2.5 s, with no stalls at all. Neither was traced.
 
 With the load kept up for all 75 s, some seeds used to catch up later than the lab allows when batches are kept for long. The lab's room takes no account of stalls, so part of that may be the judge's. That was not run again.
+
+**Checks of the last build.** The link's 131 tests and the 242 of delivery pass. In a release build, all 199 scenarios hold on their own seeds, and 36 of stalls, shared queues, long trunks, fades, jitter and loss hold on six or seven more each.
