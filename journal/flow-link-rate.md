@@ -76,6 +76,7 @@ The link now keeps one clock that only rises, and the sorter holds raw datagrams
 | what was found | cause | mend |
 | --- | --- | --- |
 | [A line that fades again and again](bugs/flapping-lines-go-unused.md) lost batches. | It passed for a token bucket. | A line that delivers over three times as much has widened. |
+| [So did a shaper](bugs/flapping-shapers-go-unused.md). | Its rate was raised only in slow steps. | A shaper stays a timed line, and is probed with loans. |
 | `long-bursts-on-a-long-trunk` failed on 8 seeds of 32. | Copies teach the neighbour to hold packets for a quarter of a round trip. That passed for reordering, which ends the copying. | Only a hold of half a round trip counts. It then failed on 1 of 32. |
 | At 48 kbit/s the line was never timed. | A dozen gaps went back to before the fade. | Gaps count for 1.2 s. |
 

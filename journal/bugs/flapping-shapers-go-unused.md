@@ -8,7 +8,7 @@ Two of those kept batches for only 45 s, and lost 43 and 82 of 550. 0.6.0 lost n
 **Cause.** The bucket lets two datagrams through at once, so the link rightly takes the line for a shaper, and raises its rate only in steps of 3, 6, 12% and so on. At 50 kB/s each step takes 2 s, and the next fade undoes them.
 The earlier fix forgets the shaper once three times the rate has been delivered. But a link that keeps to that rate never delivers so much, so nothing ends the state.
 
-**Open.** Only the first of these was tried:
+**Fix.** The link [probes with loans](#loans). We had first weighed these ways:
 
 | way | doubt |
 | --- | --- |
@@ -16,10 +16,63 @@ The earlier fix forgets the shaper once three times the rate has been delivered.
 | Take the steps sooner | The far end's reports allow about three steps in a second, which is 22%. |
 | Now and then send a train that is longer than the bucket, and pause to pay for it | It seems the right one. The link must learn the bucket's depth, and the far end must time the train's end. |
 
-**Test.** `rate::the_good_seconds_of_a_flapping_shaper_are_used` in the link's tests is an expected failure. Its line passes 0.41 Mbit/s with a bucket of 60 or 200 ms, and about 16 with none or one of 30 ms.
+**Tests.** `rate::the_good_seconds_of_a_flapping_shaper_are_used` passed 0.41 Mbit/s before the fix, and passes 14.8. A line with no bucket passes 16.3.
+That test meets the belief in a shaper only once, so `rate::a_good_second_after_a_long_fade_is_used_whatever_the_bucket` has fades that are long enough to renew it. Both fail without the fix.
 
 ## A retry that lost
 
 The belief in a shaper lapsed after 2 s, and then after ever longer, and a line that had been seen wide was not taken for a shaper for 10 s. Both retries in the link's test fell in bad seconds, so 0.37 Mbit/s passed. On a steady shaper the retries sent 1.44 times its rate, where a test allows 1.2. A blind retry floods, and finds a good second only by chance.
 
-At 33 datagrams a second, loss takes 2 s to judge, so no rule that goes by loss can find a spell of 1 s. Not tried: about twice a second, send one train that is just longer than the bucket, and have the far end report the spacing of its last datagrams. Today it reports the closest gap, which the bucket always supplies.
+At 33 datagrams a second, loss takes 2 s to judge, so no rule that goes by loss can find a spell of 1 s. The next idea was this: about twice a second, send one train that is just longer than the bucket, and have the far end report the spacing of its last datagrams. Today it reports the closest gap, which the bucket always supplies.
+
+## Loans
+
+A bucket passes only so many bytes beyond its rate, however they are sent. So the far end now reports a tally: all the bytes that have arrived, and when the last came. The sender lends itself two datagrams, asks for
+the tally, and sees how many bytes arrived beyond the rate. If most did, it lends three times as much. If none did, it pays back. Once 0.7 s of the rate has passed, the link forgets the rate. `flow/probe.rs` has the rules.
+
+The bucket's depth need not be learnt. Loans that pass are not paid back, so the bucket stays empty, and two datagrams are enough to test a bucket of any depth.
+A shaper also stays a timed line, and is no longer handed to the policer's steps. The tally between two failed loans is a lower bound of its rate, and that follows a small widening.
+
+### The tries
+
+Each row adds to the one above. All are on two link ends in virtual time.
+
+| try | result |
+| --- | --- |
+| Loans that double, judged by the next pulse | The flapping test passed 0.42 Mbit/s. That link sends pulses only every 500 ms, so each loan took as long. |
+| Ask for the pulse | It passed 14.9. But at a round trip of 200 ms no loan ever passed, and the link stayed at 0.66 of a line that had widened by half. A datagram is paid for after it leaves, so the ask overtook the loan's end. |
+| Ask a datagram later. Triple the loans, begin with 25 ms of the rate, allow for the path's own loss, and pay back only what was wholly refused | At 200 ms the link filled the wider line. A policer of 0.4 Mbit/s was sent 1.22 times its rate. These five were not measured apart. |
+| While the link loses over a tenth, wait in proportion to the whole failed loan | That policer was sent 1.12 to 1.14 times its rate. |
+| Judge only by a report that can have seen the ask | A line with no bucket that had widened from 2 to 3 Mbit/s had stayed at 1.97, as the far end's early news of a wider line was taken for the answer. It now passes over 0.85 of it. |
+| Drop the belief where the far end's hold shows jitter | No gain, and removed. Under 1 s of jitter a false belief still shed 266 frames of a feed, which an older test forbids. |
+| Believe in a shaper only if it delivers half of what was timed | No frame was shed. |
+| The first loan is at least a third of a round trip | At 200 ms and 20% loss, the worst case went from 6 to 47 Mbit/s of 50, measured from 5 s after the widening. After a doubling, the worst share of the line at 12 s went from 0.60 to 0.83. |
+
+We weighed three more ways, and built none.
+
+| way | why not |
+| --- | --- |
+| Raise the rate in each round trip that shows no queue and no loss | Frames bring no acknowledgements, and their loss is judged 200 ms late. A deep bucket also shows neither until the rate is far too high. |
+| Keep the policer's steps, and add loans to them | Lost loans would pass for heavy loss, and spoil the steadiness that a trial needs. |
+| Confirm every widening with loans, which deletes the belief altogether | It takes three or four round trips, and a test gives messages about three to refill a line after a fade. So a link still floods a shaper once, to learn that it is one. |
+
+### Before and after
+
+Each row has 18 cases: queues of 0, 50 and 1,000 ms, buckets of 60, 250 and 1,300 ms, and a backlog of frames or of messages. Each case runs 8 s, then 30 s that count as steady, and then five seconds of 50 Mbit/s that are 6 s apart.
+
+| shaper, round trip | Mbit/s in the good seconds | steady cases sent over 1.2 times the rate | the least share of a steady rate that was used |
+| --- | --- | --- | --- |
+| 0.4 Mbit/s, 2 ms | 5.8, now 19.0 | 8, now 4 | 0.86, now 0.96 |
+| 4 Mbit/s, 10 ms | 11.4, now 28.2 | 2, now 0 | 0.92, now 1.00 |
+| 0.4 Mbit/s, 100 ms | 5.6, now 6.0 | 12, now 4 | 0.95, now 0.98 |
+| 2 Mbit/s, 200 ms | 3.8, now 4.6 | 0, now 0 | 0.90, now 0.98 |
+
+On real `tbf`, the flapping line lost none of 550 batches in three runs, and their slowest took 5.1 to 8.8 s. A run whose first fade lasted 9 s lost none either. The old code failed only three runs in eight, so three clean runs alone would prove little.
+
+### What is left
+
+- From a round trip of 100 ms, a good spell of one second is still mostly missed.
+- Eight of the 72 steady cases were sent up to 9.4 times their rate, against 22 and 13 times before. FLOODS
+- A small widening is followed more slowly. At 200 ms, a line that had doubled was used to 0.83 or more after 12 s, against 0.98 before.
+- Links went down 21 times in those cases, both before and after. Of four that we looked at, three were in the first flood of messages into the narrow line.
+- A pulse to a neighbour that keeps to a measured rate is 8 B longer.

@@ -106,7 +106,7 @@ impl Live {
             Sample { sent: time(sent), last, least, packets: acks.packets }
         });
         let fates = self.sender.take_acks(now, &acks, &mut self.connection.quic);
-        self.control.update(
+        let asks = self.control.update(
             now,
             sample,
             (fates, acks.lost_sent.map(time)),
@@ -114,6 +114,9 @@ impl Live {
             &self.gate,
             &mut self.sender,
         );
+        if asks {
+            self.liveness.ask();
+        }
         self.liveness.set_rates(terms, self.control.paces());
         for (lane, topic, message) in self.soft.release(now) {
             // Soft state has a budget of its own, which goes by the declared rate.

@@ -7,6 +7,7 @@ use rankcast_wire::{Time, flow::Path};
 use super::{
     Arrivals, Fates, Reports,
     estimator::{Estimator, LEAST_RATE, News, SETTLED},
+    probe::Step,
     totals::RecentLoss,
 };
 use crate::{
@@ -79,13 +80,18 @@ impl Control {
         ]
     }
 
+    /// When it next needs an update, if it does.
+    pub fn deadline(&self) -> Option<Time> {
+        self.estimator.deadline()
+    }
+
     pub fn conditions(&self) -> Conditions {
         let (rate, feed_rate) = (self.estimator.known(), self.estimator.mean(Duration::ZERO).feed);
         Conditions { rate, feed_rate, near: self.reports.near, far: self.reports.far }
     }
 
     /// Takes what acknowledgements have shown: any `sample` for the window, and the fates of QUIC's `packets` with when the last
-    /// lost one was sent.
+    /// lost one was sent. Returns whether to ask the neighbour for a report.
     pub fn update(
         &mut self,
         now: Time,
@@ -94,7 +100,7 @@ impl Control {
         terms: &Terms,
         gate: &Gate,
         sender: &mut Sender,
-    ) {
+    ) -> bool {
         let (pulsed, line) = (self.heard.take(), self.estimator.line());
         let has_lost = packets.lost > 0.0;
         // What was lost at an earlier rate says nothing of this one, and these losses may go back as far as the last.
@@ -129,11 +135,27 @@ impl Control {
             .map(|far| Arrivals { line: if is_blurred(far.line) { u32::MAX } else { far.line }, ..far });
         let drain = sample.and_then(|sample| self.watch_queue(sample, terms));
         let was_free = self.estimator.limit().is_none();
-        let news = News { packets, pulsed, arrivals: far, loss, round_trip, queue: self.queue };
-        self.estimator.update(now, gate.scheduler().sent, news);
-        gate.scheduler().set_rate(now, self.estimator.rate(), self.estimator.line().is_some());
+        let news = News {
+            packets,
+            pulsed,
+            arrivals: far,
+            loss,
+            round_trip,
+            least: self.least.min(round_trip),
+            queue: self.queue,
+        };
+        let step = self.estimator.update(now, gate.scheduler().sent, news);
+        gate.scheduler().set_rate(now, self.estimator.rate(), self.estimator.wants_pairs());
+        match step {
+            Some(Step::Borrow(bytes, until)) => gate.scheduler().lend(bytes, until),
+            Some(Step::Repay { bytes, .. }) => {
+                gate.scheduler().pause(now, Duration::from_secs_f64(bytes / self.estimator.rate()))
+            }
+            Some(Step::Widened) | None => {}
+        }
         drain.into_iter().for_each(|queue| gate.scheduler().pause(now, queue));
-        let is_timed = line.is_none() && self.estimator.line().is_some();
+        let is_timed = line.is_none() && self.estimator.line().is_some()
+            || matches!(step, Some(Step::Repay { queued: true, .. }));
         self.timed_at = self.timed_at.or(is_timed.then_some(now));
         if was_free && self.estimator.limit().is_some() {
             self.flooded_until = now + round_trip + SETTLED;
@@ -172,6 +194,7 @@ impl Control {
             loss: loss as f32,
         };
         outlook.message_rate = sender.window.rate();
+        self.estimator.asks(now, round_trip)
     }
 
     /// How far the path reorders datagrams. Copies make the neighbour hold packets too, but for under half a round trip.

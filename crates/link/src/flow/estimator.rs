@@ -10,6 +10,7 @@ use rankcast_wire::Time;
 use super::{
     Arrivals,
     policer::{Policer, heavy},
+    probe::{Probe, Step},
     spacing::{GAPS, OUTLIER},
     totals::{Fates, Sent},
 };
@@ -23,6 +24,8 @@ const USE: f64 = 0.98;
 const ALIKE: f64 = 1.1;
 /// A probe shows twice the rate at most. One that shows this much more may have found no limit at all.
 const WIDER: f64 = 1.6;
+/// A link that sends this share of its rate has a use for more.
+const FULL: f64 = 0.75;
 /// Rates are means over this long, and the counts behind them are taken a fortieth of it apart.
 const SPAN: Duration = Duration::from_secs(1);
 /// The far end counts a frame as lost within 200 ms of its gap, and a queue may have held that back.
@@ -41,7 +44,9 @@ pub(crate) struct News {
     pub arrivals: Option<Arrivals>,
     /// The share that has been lost of late.
     pub loss: f64,
+    /// The round trip to allow for, and the least that was measured.
     pub round_trip: Duration,
+    pub least: Duration,
     /// The queue that the last round trip showed.
     pub queue: Duration,
 }
@@ -57,6 +62,8 @@ pub(crate) struct Estimator {
     timed: Time,
     /// When it last seemed to widen, and from what.
     widened: Option<(Time, f64)>,
+    /// If that proved false, the line has a token bucket, and only this shows that it has widened.
+    probe: Option<Probe>,
     policer: Policer,
     /// The counts of the last [`SPAN`], round trip and queue, the oldest first, each with the rate that was kept to.
     history: VecDeque<(Time, Sent, f64)>,
@@ -73,6 +80,7 @@ impl Estimator {
             line: None,
             timed: now,
             widened: None,
+            probe: None,
             policer: Policer::new(terms.loss()),
             history: [(now, sent, terms.rate())].into(),
             lowered: now,
@@ -87,6 +95,11 @@ impl Estimator {
     /// The line's rate by spacing, if that limits the link.
     pub fn line(&self) -> Option<f64> {
         self.line
+    }
+
+    /// Whether pairs of datagrams would show that this line has widened.
+    pub fn wants_pairs(&self) -> bool {
+        self.line.is_some() && self.probe.is_none()
     }
 
     /// The same, or else the declared rate, which may be infinite.
@@ -107,12 +120,15 @@ impl Estimator {
         sent.rates(before, ended.since(began).max(SPAN))
     }
 
-    /// Takes the link's counts, and what has just become known.
-    pub fn update(&mut self, now: Time, sent: Sent, news: News) {
+    /// Takes the link's counts, and what has just become known. Returns what a probe of a shaper asks for.
+    pub(super) fn update(&mut self, now: Time, sent: Sent, news: News) -> Option<Step> {
         let before = self.rate();
         self.take(now, sent, news);
+        let step = self.hear_tally(now, sent, news);
+        self.probe.take_if(|_| self.line.is_none());
         self.lowered = if self.rate() * ALIKE < before { now } else { self.lowered };
         debug_assert!(self.rate() >= LEAST_RATE.min(self.declared_rate) && self.rate() <= self.declared_rate);
+        step
     }
 
     fn take(&mut self, now: Time, sent: Sent, news: News) {
@@ -122,7 +138,7 @@ impl Estimator {
             } else {
                 self.timed
             };
-            self.line.take_if(|_| now >= self.timed + MEMORY);
+            self.line.take_if(|_| now >= self.probe.as_ref().map_or(self.timed, |probe| probe.used) + MEMORY);
             self.history.push_back((now, sent, self.rate()));
         }
         while self
@@ -145,7 +161,7 @@ impl Estimator {
 
     /// Forgets the loss so far, which has proved to be reordering.
     pub fn dismiss(&mut self, now: Time, round_trip: Duration) {
-        self.policer.restart(now, round_trip, None);
+        self.policer.restart(now, round_trip);
     }
 
     /// Takes the rate that the far end has found by spacing.
@@ -174,27 +190,57 @@ impl Estimator {
                 < kept * if self.line.is_some() || self.widened.is_some() { USE * USE } else { 1.0 / ALIKE };
         // No bucket is so deep that a line would go on delivering several times as much.
         self.widened.take_if(|(at, rate)| {
-            delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY && self.policer.limit().is_none()
+            self.probe.is_none() && (delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY)
         });
-        let policed = match self.line {
-            Some(known) if line > known * ALIKE => {
+        match self.line {
+            Some(known) if line > known * ALIKE && self.probe.is_none() => {
                 self.widened = self.widened.or((line > known * OUTLIER).then_some((now, known)));
                 self.line = Some(line).filter(|&line| line < (WIDER * known).min(self.declared_rate));
-                None
-            }
-            // A shaper's token bucket lets a few datagrams through at once, whenever it has been sent less than it may.
-            _ if is_narrower
-                && self.widened.is_some_and(|(_, rate)| line < rate * WIDER && rate < line * WIDER) =>
-            {
-                (self.line, self.widened) = (None, Some((now, line)));
-                Some(line)
             }
             _ if is_narrower => {
+                // A shaper's token bucket lets a few datagrams through at once, whenever it has been sent less than it may.
+                // Jitter makes readings come and go too, but a line that it has blurred delivers far less than they say.
+                let is_shaped = self.probe.is_some()
+                    || self.widened.is_some_and(|(_, rate)| line < rate * WIDER && rate < line * WIDER);
+                self.probe = (is_shaped && 2.0 * delivered > line)
+                    .then(|| self.probe.take().unwrap_or(Probe::new(now)));
                 self.line = Some(line);
-                None
             }
             _ => return,
-        };
-        self.policer.restart(now, round_trip, policed);
+        }
+        self.policer.restart(now, round_trip);
+    }
+
+    /// Whether the link uses most of a timed line, and nothing else holds it back.
+    fn is_full(&self) -> bool {
+        self.line.is_some_and(|line| self.mean(Duration::ZERO).all > FULL * line && self.rate() == line)
+    }
+
+    /// When a probe may want a report.
+    pub fn deadline(&self) -> Option<Time> {
+        self.probe.as_ref().map(|probe| probe.ask_at)
+    }
+
+    /// Whether it does now.
+    pub fn asks(&mut self, now: Time, round_trip: Duration) -> bool {
+        let is_full = self.is_full();
+        self.probe.as_mut().is_some_and(|probe| probe.asks(now, round_trip, is_full))
+    }
+
+    /// Takes the far end's tally, if the line is a shaper's.
+    fn hear_tally(&mut self, now: Time, sent: Sent, news: News) -> Option<Step> {
+        let (line, is_full) = (self.line?, self.is_full());
+        let step = self.probe.as_mut()?.hear(now, sent, news, line, is_full)?;
+        match step {
+            Step::Borrow(..) => {}
+            Step::Repay { carried, .. } => {
+                self.line = Some(line.max(USE * carried)).filter(|&line| line < self.declared_rate)
+            }
+            Step::Widened => {
+                (self.line, self.widened) = (None, Some((now, line)));
+                self.policer.restart(now, news.round_trip);
+            }
+        }
+        Some(step)
     }
 }

@@ -54,13 +54,13 @@ impl Gauge for LaneGauge {
     }
 
     fn room(&self, now: Time, priority: Priority, coming: usize) -> Room {
-        let (rate, frames) = Some(self.gate.scheduler())
-            .map(|it| (it.rate(), it.queued(self.lane, priority)))
+        let (rate, loan, frames) = Some(self.gate.scheduler())
+            .map(|it| (it.rate(), it.loan(now), it.queued(self.lane, priority)))
             .expect("it is some");
         let (message_rate, messages) =
             (self.gate.outlook().message_rate.min(rate), self.unsent[priority as usize].load(Relaxed));
         let most = (rate * HOLD.as_secs_f64()).min(LEAST_BYTES.max(message_rate * HOLD.as_secs_f64())).ceil();
-        match (most as usize).min(MOST_HELD).checked_sub(frames + messages + coming) {
+        match ((most + loan) as usize).min(MOST_HELD).checked_sub(frames + messages + coming) {
             Some(room @ 1..) => Room::Now(room),
             _ => {
                 let drain = (frames + coming) as f64 / rate + messages as f64 / message_rate;

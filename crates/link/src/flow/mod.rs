@@ -9,6 +9,7 @@ mod control;
 mod estimator;
 mod gauge;
 mod policer;
+mod probe;
 mod reports;
 mod scheduler;
 mod spacing;

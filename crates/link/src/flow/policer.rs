@@ -91,10 +91,9 @@ impl Policer {
         (self.convictions > 1).then(|| self.rate())
     }
 
-    /// Forgets the loss so far, which something else has explained. That may have found the path's `limit`.
-    pub fn restart(&mut self, now: Time, round_trip: Duration, limit: Option<f64>) {
-        self.state = limit.map_or(State::Free, |rate| State::Growing { rate, step: EXCESS, used: now });
-        self.convictions = if limit.is_some() { 2 } else { 0 };
+    /// Forgets the loss so far, which something else has explained.
+    pub fn restart(&mut self, now: Time, round_trip: Duration) {
+        (self.state, self.convictions) = (State::Free, 0);
         self.epoch = Epoch { began: now + round_trip + SETTLED, ..Epoch::default() };
     }
 

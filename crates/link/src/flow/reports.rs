@@ -3,13 +3,14 @@
 //! After a pulse's flags come the hold and the lag in microseconds (4 B each), the missing frames in percent (1 B), and the MiB
 //! that may wait behind lost packets (1 B). From format 7, a link that is in use adds a byte of 1, or of 2 if its delivery is
 //! steady, and six numbers (4 B each): the two of [`Arrivals`], the rate that this end has found for its own sending, and the counts of [`Fates`].
+//! While the neighbour keeps to a measured rate, that byte is 2 more, and the two numbers of a [`Tally`] follow.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use rankcast_wire::{LinkHealth, Time};
 
-use super::{Arrivals, Fates};
+use super::{Arrivals, Fates, spacing::Tally};
 use crate::messages::{MOST_HOLD, MOST_UNACKED};
 
 /// A node that is further behind than this is overloaded, and should be sent less.
@@ -93,11 +94,14 @@ impl Reports {
         self.told = (now, self.near);
         [self.near.hold, self.near.lag].iter().for_each(|wait| pulse.put_u32(wait.as_micros() as u32));
         pulse.extend([self.near.missing, (MOST_UNACKED >> 20) as u8]);
-        if let Some(Arrivals { line, delivered, is_steady }) = self.near.arrivals.filter(|_| measures) {
-            pulse.push(1 + u8::from(is_steady));
+        if let Some(Arrivals { line, delivered, is_steady, tally }) = self.near.arrivals.filter(|_| measures)
+        {
+            let tally = tally.filter(|_| self.far.pace.is_some());
+            pulse.push(1 + u8::from(is_steady) + 2 * u8::from(tally.is_some()));
             [line, delivered, self.near.pace.unwrap_or(0)]
                 .into_iter()
                 .chain(counts)
+                .chain(tally.into_iter().flat_map(|tally| tally.0))
                 .for_each(|it| pulse.put_u32(it));
         }
     }
@@ -108,7 +112,7 @@ impl Reports {
         let (hold, lag, missing) = (wait()?.min(MOST_HOLD), wait()?.min(MOST_LAG), *said.first()?);
         let before =
             std::mem::replace(&mut self.far, Report { hold, lag, missing, arrivals: None, pace: None });
-        let [_, _, kind @ (1 | 2), ref rest @ ..] = *said else {
+        let [_, _, kind @ 1..=4, ref rest @ ..] = *said else {
             // A percentage shows that it is new only by changing.
             let lost = JUDGED * f64::from(missing.min(100)) / 100.0;
             let is_new = missing != before.missing && self.far_counts.is_none();
@@ -116,8 +120,14 @@ impl Reports {
         };
         let [line, delivered, pace, counts @ ..] =
             rest.as_chunks().0.first_chunk::<6>()?.map(u32::from_be_bytes);
-        (self.far.arrivals, self.far.pace) =
-            (Some(Arrivals { line, delivered, is_steady: kind == 2 }), Some(pace).filter(|&pace| pace > 0));
+        let tally = rest.as_chunks().0[6..]
+            .first_chunk()
+            .filter(|_| kind > 2)
+            .map(|it| Tally(it.map(u32::from_be_bytes)));
+        (self.far.arrivals, self.far.pace) = (
+            Some(Arrivals { line, delivered, is_steady: kind % 2 == 0, tally }),
+            Some(pace).filter(|&pace| pace > 0),
+        );
         Some(Fates::since(self.far_counts.get_or_insert(counts), counts))
     }
 }

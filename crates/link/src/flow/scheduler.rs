@@ -27,6 +27,8 @@ const WEIGHTS: [f64; 4] = [36.0, 18.0, 9.0, 1.0];
 const MOST_UNSENT: Duration = Duration::from_millis(20);
 /// On a line that has been timed, one long datagram in so many follows the last in half the time. That shows if it has widened.
 const PROBES: u32 = 8;
+/// A loan leaves at so many times the rate.
+pub(super) const LOAN_PACE: f64 = 8.0;
 /// A frame of the feed may wait this long, beyond the time that the link needs for so many bytes, which are a large flight.
 const PATIENCE: (Duration, f64) = (Duration::from_millis(100), 160_000.0);
 
@@ -48,6 +50,8 @@ pub(crate) struct Scheduler {
     clock: f64,
     /// While it probes: the long datagrams so far, and the bytes that the next one pays for.
     probe: Option<(u32, usize)>,
+    /// The bytes that may still go beyond the rate, and until when.
+    loan: (f64, Time),
     pub sent: Sent,
     /// Frames dropped so far.
     pub shed: u64,
@@ -56,7 +60,7 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     /// For a link of `declared` bytes a second, which may be infinite. Each datagram's `headers` are part of them.
     pub fn new(declared: f64, headers: usize) -> Self {
-        let (queues, finished, clock, probe, sent, shed) = Default::default();
+        let (queues, finished, clock, probe, loan, sent, shed) = Default::default();
         Self {
             bucket: Bucket::new(declared, f64::INFINITY, HOLD),
             declared,
@@ -65,6 +69,7 @@ impl Scheduler {
             finished,
             clock,
             probe,
+            loan,
             sent,
             shed,
         }
@@ -77,6 +82,16 @@ impl Scheduler {
     pub fn set_rate(&mut self, now: Time, rate: f64, probes: bool) {
         self.bucket.set_rate(now, rate.min(self.declared));
         self.probe = probes.then(|| self.probe.unwrap_or_default());
+    }
+
+    /// Lets so many bytes go beyond the rate, `until` then.
+    pub fn lend(&mut self, bytes: f64, until: Time) {
+        self.loan = (bytes, until);
+    }
+
+    /// What is left of them.
+    pub fn loan(&self, now: Time) -> f64 {
+        if now <= self.loan.1 { self.loan.0 } else { 0.0 }
     }
 
     /// Sends nothing for so long, while the line works off its queue.
@@ -198,7 +213,10 @@ impl Scheduler {
             let deferred = if *count == 0 { bytes / 2 } else { 0 };
             paid = bytes - deferred + std::mem::replace(owed, deferred);
         }
-        self.bucket.spend(now, paid, wait);
+        let borrowed = self.loan(now).min(paid as f64 * (1.0 - 1.0 / LOAN_PACE));
+        self.loan.0 -= borrowed;
+        self.sent.borrowed += borrowed;
+        self.bucket.spend(now, paid - borrowed as usize, wait);
         let is_train = is_timed && (datagrams > 1 || wait && self.bucket.ready_at() > now);
         self.sent.all += bytes as f64;
         self.sent.in_trains += if is_train { bytes as f64 } else { 0.0 };

@@ -39,6 +39,20 @@ pub(crate) struct Arrivals {
     /// In the last span, and whether the spans before it were like it.
     pub delivered: u32,
     pub is_steady: bool,
+    /// It is reported only to a neighbour that keeps to a measured rate.
+    pub tally: Option<Tally>,
+}
+
+/// The low bits of all the bytes that had arrived with the last long datagram, and of its time in microseconds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally(pub [u32; 2]);
+
+impl Tally {
+    /// The bytes and the time since an `earlier` one. One that was overtaken on its way shows nothing.
+    pub fn since(self, earlier: Self) -> (f64, Duration) {
+        let [bytes, micros] = [0, 1].map(|at| self.0[at].wrapping_sub(earlier.0[at]).cast_signed().max(0));
+        (bytes.into(), Duration::from_micros(micros as u64))
+    }
 }
 
 #[derive(Default)]
@@ -48,6 +62,8 @@ pub(crate) struct Spacing {
     /// When the last datagram came that was long enough to time, and the bytes of shorter ones since.
     pub timed: Time,
     between: usize,
+    /// The low bits of all bytes up to that datagram.
+    total: u32,
     /// The rates that the last gaps have shown with when, and how many there have been.
     rates: [(Time, u32); GAPS],
     gaps: usize,
@@ -89,6 +105,9 @@ impl Spacing {
             self.rates[self.gaps % GAPS] =
                 (reached, if is_instant { u32::MAX } else { per_second(bytes, gap) });
             self.gaps += 1;
+            self.total = self.total.wrapping_add(bytes as u32);
+        } else {
+            self.total = self.total.wrapping_add(bytes as u32);
         }
     }
 
@@ -107,6 +126,7 @@ impl Spacing {
         let is_steady = least >= LEAST_STEADY
             && f64::from(most) < STEADY.1 * f64::from(least)
             && now < self.span.0 + 2 * SPAN.1.end;
-        Arrivals { line, delivered: self.means[0], is_steady }
+        let tally = Some(Tally([self.total, self.timed.0 as u32]));
+        Arrivals { line, delivered: self.means[0], is_steady, tally }
     }
 }

@@ -12,6 +12,8 @@ pub(crate) struct Sent {
     pub in_trains: f64,
     /// What feeds offered, whether or not it was sent.
     pub feed: f64,
+    /// Those that went beyond the rate, on loan.
+    pub borrowed: f64,
 }
 
 impl Sent {
@@ -22,6 +24,7 @@ impl Sent {
             all: rate(self.all, before.all),
             in_trains: rate(self.in_trains, before.in_trains),
             feed: rate(self.feed, before.feed),
+            borrowed: rate(self.borrowed, before.borrowed),
         }
     }
 }

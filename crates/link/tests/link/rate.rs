@@ -338,9 +338,72 @@ fn the_good_seconds_of_a_flapping_line_are_used() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a shaper's good seconds go unused")]
 fn the_good_seconds_of_a_flapping_shaper_are_used() {
     // Its bucket holds two datagrams.
     let passed = passed_by_a_flapping_line(60);
-    assert!(passed > 2e6, "known bug: a shaper's good seconds go unused: {passed}");
+    assert!(passed > 2e6, "{passed}");
+}
+
+/// A link with a backlog of frames, which has had the time to learn a shaper of so many `bits` a second. Its `queue` and its
+/// bucket of `tokens` are in milliseconds.
+fn shaped(delay: u64, bits: u64, queue: u64, tokens: u64) -> (Pair, Arc<LaneGauge>, Load) {
+    let (mut pair, gauge) = link(delay, |terms| terms.capacity = Some(50_000_000));
+    let load = Load { flight: 2, backlog: FRAMES };
+    (pair.line[0], pair.queue, pair.tokens) = (Some(bits), ms(queue), ms(tokens));
+    run(&mut pair, &gauge, load, 8_000);
+    (pair, gauge, load)
+}
+
+#[test]
+fn a_good_second_after_a_long_fade_is_used_whatever_the_bucket() {
+    for (bits, queue) in [(400_000, 0), (400_000, 50), (4_000_000, 0), (4_000_000, 50)] {
+        for tokens in [60, 250, 1_300] {
+            let (mut pair, gauge, load) = shaped(1, bits, queue, tokens);
+            let (sent, passed) = run(&mut pair, &gauge, load, 20_000);
+            let case = format!("{bits} bit/s, a queue of {queue} ms, a bucket of {tokens} ms");
+            assert!(
+                sent < 1.2 * bits as f64 && passed > 0.9 * bits as f64,
+                "{case}: sent {sent}, passed {passed}"
+            );
+            let mut good = 0.0;
+            for spell in 0..5 {
+                pair.line[0] = Some(50_000_000);
+                good += run(&mut pair, &gauge, load, 1_000).1 / 5.0;
+                pair.line[0] = Some(bits);
+                run(&mut pair, &gauge, load, 6_000 + 170 * spell);
+            }
+            assert!(good > 8e6, "{case}: {good}");
+        }
+    }
+}
+
+#[test]
+fn a_shapers_rate_is_left_behind_on_a_long_or_lossy_path_and_for_a_line_that_is_little_wider() {
+    for (delay, loss, tokens, bits) in
+        [(100, 0.0, 60, 50e6), (20, 0.2, 60, 50e6), (20, 0.0, 60, 3e6), (20, 0.0, 0, 3e6)]
+    {
+        let (mut pair, gauge, load) = shaped(delay, 2_000_000, 50, 60);
+        pair.loss = [loss; 2];
+        run(&mut pair, &gauge, load, 5_000);
+        (pair.line[0], pair.tokens) = (Some(bits as u64), ms(tokens));
+        run(&mut pair, &gauge, load, 12_000);
+        let passed = run(&mut pair, &gauge, load, 3_000).1;
+        assert!(passed > 0.85 * bits, "{delay} ms, loss {loss}, a bucket of {tokens} ms: {passed} of {bits}");
+    }
+}
+
+#[test]
+fn false_tallies_cannot_stop_a_shaped_link() {
+    for word in [0_u32, 1, 1 << 30, 1 << 31, u32::MAX] {
+        let (mut pair, gauge, load) = shaped(1, 4_000_000, 50, 60);
+        for count in 0..100_u32 {
+            let numbers = [500_000, 500_000, 0, 0, 0, 0, count.wrapping_mul(word), word.rotate_left(count)];
+            let pulse = [&[0; 10][..], &[64, 3], numbers.map(u32::to_be_bytes).as_flattened()].concat();
+            let sealed = pair.ends[1].channel.as_mut().unwrap().seal_pulse(&pulse);
+            pair.ends[0].receive(pair.now, &sealed);
+            run(&mut pair, &gauge, load, 30);
+        }
+        let passed = run(&mut pair, &gauge, load, 3_000).1;
+        assert!(passed > 3e6, "{word}: {passed}");
+    }
 }
