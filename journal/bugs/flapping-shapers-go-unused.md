@@ -69,10 +69,16 @@ Each row has 18 cases: queues of 0, 50 and 1,000 ms, buckets of 60, 250 and 1,30
 
 On real `tbf`, the flapping line lost none of 550 batches in three runs, and their slowest took 5.1 to 8.8 s. A run whose first fade lasted 9 s lost none either. The old code failed only three runs in eight, so three clean runs alone would prove little.
 
+### Sweeps
+
+The figures above are of a build that sent tallies to every neighbour with a measured rate. It ran 890 seeds of 21 scenarios of fades, flaps, shared queues and long trunks, and two lost batches.
+`long-bursts-on-a-long-trunk` fails on seed 22 in the same way without this change. `fade-to-a-trickle` lost 6 batches on seed 76, which held without it.
+We did not trace that, but suspected the longer pulses. So tallies now go only to a neighbour that probes. That build passes the link's tests of rates and fades. On it, seed 76 ended with exit code 0 (0 is a pass). Of seeds 32 to 95, these failed: [].
+
 ### What is left
 
 - From a round trip of 100 ms, a good spell of one second is still mostly missed.
-- Eight of the 72 steady cases were sent up to 9.4 times their rate, against 22 and 13 times before. FLOODS
+- Eight of the 72 steady cases were sent up to 9.4 times their rate, against 22 and 13 times before. That is probably the one flood by which a link learns of the bucket, but we did not trace it.
 - A small widening is followed more slowly. At 200 ms, a line that had doubled was used to 0.83 or more after 12 s, against 0.98 before.
 - Links went down 21 times in those cases, both before and after. Of four that we looked at, three were in the first flood of messages into the narrow line.
-- A pulse to a neighbour that keeps to a measured rate is 8 B longer.
+- A pulse to a neighbour that probes a shaper is 8 B longer.

@@ -185,6 +185,7 @@ impl Control {
         (self.reports.near.arrivals, self.reports.near.pace) =
             (is_used.then(|| spacing.arrivals(now)), limit.map(|limit| limit as u32));
         drop(spacing);
+        self.reports.near.probes = self.estimator.deadline().is_some();
         let rate = Some(conditions.rate).filter(|rate| rate.is_finite()).map(|rate| rate as u64);
         let mut outlook = gate.outlook();
         outlook.path = Path {

@@ -3,7 +3,7 @@
 //! After a pulse's flags come the hold and the lag in microseconds (4 B each), the missing frames in percent (1 B), and the MiB
 //! that may wait behind lost packets (1 B). From format 7, a link that is in use adds a byte of 1, or of 2 if its delivery is
 //! steady, and six numbers (4 B each): the two of [`Arrivals`], the rate that this end has found for its own sending, and the counts of [`Fates`].
-//! While the neighbour keeps to a measured rate, that byte is 2 more, and the two numbers of a [`Tally`] follow.
+//! That byte is 4 more while this end probes a shaper. While the neighbour does, it is 2 more, and the two numbers of a [`Tally`] follow.
 
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub(crate) struct Report {
     pub arrivals: Option<Arrivals>,
     /// The bytes a second that it keeps to, if it has found its line slower than declared.
     pub pace: Option<u32>,
+    /// Whether it probes a shaper, and so needs tallies.
+    pub probes: bool,
 }
 
 impl Report {
@@ -96,8 +98,10 @@ impl Reports {
         pulse.extend([self.near.missing, (MOST_UNACKED >> 20) as u8]);
         if let Some(Arrivals { line, delivered, is_steady, tally }) = self.near.arrivals.filter(|_| measures)
         {
-            let tally = tally.filter(|_| self.far.pace.is_some());
-            pulse.push(1 + u8::from(is_steady) + 2 * u8::from(tally.is_some()));
+            let tally = tally.filter(|_| self.far.probes);
+            pulse.push(
+                1 + u8::from(is_steady) + 2 * u8::from(tally.is_some()) + 4 * u8::from(self.near.probes),
+            );
             [line, delivered, self.near.pace.unwrap_or(0)]
                 .into_iter()
                 .chain(counts)
@@ -110,9 +114,11 @@ impl Reports {
     pub fn hear(&mut self, mut said: &[u8]) -> Option<Fates> {
         let mut wait = || said.try_get_u32().ok().map(|micros| Duration::from_micros(micros.into()));
         let (hold, lag, missing) = (wait()?.min(MOST_HOLD), wait()?.min(MOST_LAG), *said.first()?);
-        let before =
-            std::mem::replace(&mut self.far, Report { hold, lag, missing, arrivals: None, pace: None });
-        let [_, _, kind @ 1..=4, ref rest @ ..] = *said else {
+        let before = std::mem::replace(
+            &mut self.far,
+            Report { hold, lag, missing, arrivals: None, pace: None, probes: false },
+        );
+        let [_, _, kind @ 1..=8, ref rest @ ..] = *said else {
             // A percentage shows that it is new only by changing.
             let lost = JUDGED * f64::from(missing.min(100)) / 100.0;
             let is_new = missing != before.missing && self.far_counts.is_none();
@@ -122,8 +128,9 @@ impl Reports {
             rest.as_chunks().0.first_chunk::<6>()?.map(u32::from_be_bytes);
         let tally = rest.as_chunks().0[6..]
             .first_chunk()
-            .filter(|_| kind > 2)
+            .filter(|_| (kind - 1) & 2 != 0)
             .map(|it| Tally(it.map(u32::from_be_bytes)));
+        self.far.probes = kind > 4;
         (self.far.arrivals, self.far.pace) = (
             Some(Arrivals { line, delivered, is_steady: kind % 2 == 0, tally }),
             Some(pace).filter(|&pace| pace > 0),

@@ -39,7 +39,7 @@ pub(crate) struct Arrivals {
     /// In the last span, and whether the spans before it were like it.
     pub delivered: u32,
     pub is_steady: bool,
-    /// It is reported only to a neighbour that keeps to a measured rate.
+    /// It is reported only to a neighbour that probes a shaper.
     pub tally: Option<Tally>,
 }
 
