@@ -17,7 +17,7 @@ use axum::{
 };
 use axum_server::accept::Accept;
 use headers::{Authorization, HeaderMapExt, Host, authorization::Basic};
-use rankcast_node::Porch;
+use rankcast_node::PendingConnections;
 use rankcast_topology::text;
 use tokio::net::TcpStream;
 
@@ -65,8 +65,8 @@ impl Guard {
 /// may vanish, so those that have passed are bounded too.
 #[derive(Clone, Default)]
 pub struct Door {
-    strangers: Porch,
-    passed: Porch,
+    strangers: PendingConnections,
+    passed: PendingConnections,
 }
 
 impl<S> Accept<TcpStream, S> for Door {

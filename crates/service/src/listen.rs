@@ -20,7 +20,7 @@ use rankcast_client::{
     proto::rankcast_server::RankcastServer,
     transport::{CALL_WINDOW, FRAME_BYTES, RING_SOCKET_FILE, ShortPath},
 };
-use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET, is_unwritable};
+use rankcast_node::{ApiConfig, Handle, PendingConnections, TlsConfig, folder::API_SOCKET, is_unwritable};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
@@ -108,10 +108,10 @@ impl Listeners {
 
     pub async fn serve(self, node: Handle) -> Result<()> {
         let Self { access, local, rings, remote, _files } = self;
-        let (connections, porch) = (Connections::default(), Porch::default());
+        let (connections, pending) = (Connections::default(), PendingConnections::default());
         let (calls, threads) = (Arc::new(Calls::new(node.clone(), connections.clone())), Threads::new(&node));
         let grpc = RankcastServer::from_arc(Arc::clone(&calls));
-        let (grants, known, counted) = (Arc::clone(&access), porch.clone(), Arc::clone(&calls));
+        let (grants, known, counted) = (Arc::clone(&access), pending.clone(), Arc::clone(&calls));
         let service = tower::service_fn(move |mut request: http::Request<Body>| {
             let (limit, meter) = match admit(&mut request, &grants, &known, &counted) {
                 Ok(admitted) => admitted,
@@ -153,7 +153,7 @@ impl Listeners {
             let Some((server, incoming)) = remote else { return };
             accept(incoming, &node, |stream| {
                 set_tcp_user_timeout(&stream, TCP_SILENCE.as_millis() as u32).ok()?;
-                let address = porch.enter(&stream).and(stream.peer_addr()).ok()?;
+                let address = pending.enter(&stream).and(stream.peer_addr()).ok()?;
                 let accepted = connections.accept(stream.into_std().ok()?, Peer::Address(address));
                 threads.serve(
                     server.clone().serve_with_incoming(service.clone(), only(accepted, TcpStream::from_std)),
@@ -185,7 +185,7 @@ fn only<S, T>(
 fn admit(
     request: &mut http::Request<Body>,
     access: &Access,
-    porch: &Porch,
+    pending: &PendingConnections,
     calls: &Calls,
 ) -> Result<(usize, Meter), Status> {
     let who = access.admit(request.extensions())?;
@@ -199,7 +199,7 @@ fn admit(
     if let Some(Connection { peer, presence, .. }) = request.extensions().get() {
         calls.quotas.connect(&calls.node, &who, presence)?;
         if let &Peer::Address(address) = peer {
-            porch.admit(address);
+            pending.admit(address);
         }
     }
     let is_streaming = matches!(method, "Publish" | "Subscribe" | "Consume" | "CheckSent" | "Wait");

@@ -16,7 +16,7 @@ use rankcast_wire::{
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    Handle, Porch, clock,
+    Handle, PendingConnections, clock,
     shared::{Shared, lock},
 };
 
@@ -41,8 +41,8 @@ pub(crate) fn server(
         Router::new().route("/metrics", get(metrics)).route("/health", get(health)).with_state(shared);
     // Nobody logs in here, so each connection serves one request, in the time that a stranger gets.
     let routes = routes.layer(map_response(async |response: Response| ([("connection", "close")], response)));
-    let porch = Porch::default();
-    let listener = listener.tap_io(move |stream| drop(porch.enter(stream)));
+    let pending = PendingConnections::default();
+    let listener = listener.tap_io(move |stream| drop(pending.enter(stream)));
     Ok(move || {
         runtime.spawn(axum::serve(listener, routes).into_future());
         let _ = runtime.block_on(stop);

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// One port's strangers. Each is hung up on unless it is admitted in time. Clones share them.
 #[derive(Clone, Default)]
-pub struct Porch(Arc<Mutex<VecDeque<Stranger>>>);
+pub struct PendingConnections(Arc<Mutex<VecDeque<Stranger>>>);
 
 struct Stranger {
     peer: SocketAddr,
@@ -33,7 +33,7 @@ impl Drop for Stranger {
     }
 }
 
-impl Porch {
+impl PendingConnections {
     /// Takes a new connection, inside a runtime. If there is no place, the address with the most loses its
     /// oldest, so a flood shuts nobody else out.
     pub fn enter(&self, stream: &TcpStream) -> io::Result<()> {
@@ -57,10 +57,10 @@ impl Porch {
         crowded.into_iter().for_each(|peer| self.hang_up(peer));
         // The address may be back before its last connection's time is up.
         self.hang_up(peer);
-        let porch = self.clone();
+        let pending = self.clone();
         let timer = tokio::spawn(async move {
             sleep(patience).await;
-            porch.hang_up(peer);
+            pending.hang_up(peer);
         });
         lock(&self.0).push_back(Stranger { peer, socket, timer: timer.abort_handle() });
     }
