@@ -294,7 +294,7 @@ SECTIONS { .text.node : {
 .text._ZN14rankcast_carry4gate6window6Window5sweep*
 .text._ZN14rankcast_carry4gate6window6Window6insert*
 .text._ZN14rankcast_carry4gate6window6Window7top_ups*
-.text._ZN14rankcast_carry4gate6window6Window8standing*
+.text._ZN14rankcast_carry4gate6window6Window9freshness*
 .text._ZN14rankcast_carry4gate8lateness8Lateness7is_late*
 .text._ZN14rankcast_carry5route5Route6parent*
 .text._ZN14rankcast_carry5route5Route8for_code*
@@ -2823,7 +2823,7 @@ SECTIONS { .text.node : {
 .text._ZN12rankcast_log6writer8pipeline*
 .text._ZN12rankcast_log6writer8register8Register6number*
 .text._ZN12rankcast_log6writer8register8Register8remember*
-.text._ZN12rankcast_log6writer8register8Register8standing*
+.text._ZN12rankcast_log6writer8register8Register6status*
 .text._ZN12rankcast_log6writer9admission*
 .text._ZN12rankcast_log6writer9belonging*
 .text._ZN12rankcast_log7message*
@@ -6043,7 +6043,7 @@ SECTIONS { .text.node : {
 .text._ZN14rankcast_order8receiver8Receiver4link*
 )
 *.rankcast_protocol.*-cgu*(
-.text._ZN13rankcast_wire5event1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$rankcast_wire..event..Standing$GT$*
+.text._ZN13rankcast_wire5event1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$rankcast_wire..event..StreamStatus$GT$*
 .text._ZN17rankcast_protocol5audit*
 .text._ZN17rankcast_protocol6stream8receiver*
 .text._ZN4core3ptr203drop_in_place$LT$rankcast_protocol..Told$LT$rankcast_protocol..stream..joined..Joining$LT$rankcast_protocol..stream..way_back..WithWayBack$LT$rankcast_protocol..stream..receiver..Receiver$GT$$GT$$GT$$GT$*
@@ -7022,7 +7022,7 @@ SECTIONS { .text.node : {
 .text._ZN10serde_core3ser10Serializer11collect_map*
 .text._ZN129_$LT$$u5b$core..mem..maybe_uninit..MaybeUninit$LT$T$GT$$u3b$$u20$N$u5d$$u20$as$u20$core..array..iter..iter_inner..PartialDrop$GT$12partial_drop*
 .text._ZN13rankcast_wire5event1_84_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$rankcast_wire..event..State$GT$9serialize*
-.text._ZN13rankcast_wire5event1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$rankcast_wire..event..Standing$GT$9serialize*
+.text._ZN13rankcast_wire5event1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$rankcast_wire..event..StreamStatus$GT$9serialize*
 .text._ZN4core4hash11BuildHasher8hash_one*
 .text._ZN4core5slice4sort6shared5pivot11median3_rec*
 .text._ZN4core5slice4sort6shared9smallsort11insert_tail*

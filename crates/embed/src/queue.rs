@@ -41,7 +41,7 @@ struct Shared {
     turns: u64,
     /// How often any stream's ties have changed.
     tie_changes: u64,
-    streams: Vec<Standing>,
+    streams: Vec<Subscription>,
     /// The streams whose subscription has ended, until the feed has looked into why.
     closed: Vec<usize>,
     /// The streams whose batches have been recalled, until they have a new subscription.
@@ -60,7 +60,7 @@ struct Lent {
 
 /// How one stream stands.
 #[derive(Default)]
-struct Standing {
+struct Subscription {
     /// How many subscriptions it has had. Only the last counts.
     inlets: u64,
     /// Where it begins, until the reader has been told.
@@ -122,7 +122,7 @@ pub enum Take {
 impl Queue {
     pub fn poll_pop(&self, take: Take, now: Time, context: &mut Context<'_>) -> Poll<Result<Entry, Error>> {
         let mut shared = self.lock();
-        shared.streams.iter_mut().for_each(|standing| standing.ages.advance(now));
+        shared.streams.iter_mut().for_each(|subscription| subscription.ages.advance(now));
         // What is lent is judged as it is confirmed.
         if take != Take::Lend && shared.lent.is_empty() {
             shared.judge_reader(now);
@@ -153,15 +153,15 @@ impl Queue {
 
     /// Adds a stream, which has no way in yet.
     pub fn add_stream(&self, now: Time) {
-        self.lock().streams.push(Standing { lease: now + TO_BEGIN, ..Default::default() });
+        self.lock().streams.push(Subscription { lease: now + TO_BEGIN, ..Default::default() });
     }
 
     /// Takes note that a stream has no subscription.
     pub fn silence(&self, stream: usize) {
         let mut shared = self.lock();
         shared.retire_inlet(stream);
-        let standing = &mut shared.streams[stream];
-        (standing.reported, standing.lease) = (Some(StreamState::Silent), Time(0));
+        let subscription = &mut shared.streams[stream];
+        (subscription.reported, subscription.lease) = (Some(StreamState::Silent), Time(0));
     }
 
     /// Where a new subscription to a stream must start, if an earlier one began.
@@ -190,8 +190,8 @@ impl Queue {
 
     /// When a stream's lease ends.
     pub fn lease(&self, stream: usize) -> Time {
-        let standing = &self.lock().streams[stream];
-        standing.reported.map_or(Time(0), |_| standing.lease)
+        let subscription = &self.lock().streams[stream];
+        subscription.reported.map_or(Time(0), |_| subscription.lease)
     }
 
     /// A batch's stamp, corrected for its stream's slips.
@@ -211,15 +211,16 @@ impl Queue {
     /// When the reader must be told of a silence, unless a lease is renewed, or that it is behind, unless it reads.
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
-        let heard = shared.streams.iter().filter(|standing| standing.told != Some(StreamState::Silent));
-        let live = shared.streams.iter().filter(|standing| standing.told == Some(StreamState::Live));
+        let heard =
+            shared.streams.iter().filter(|subscription| subscription.told != Some(StreamState::Silent));
+        let live = shared.streams.iter().filter(|subscription| subscription.told == Some(StreamState::Live));
         let is_live = live.clone().next().is_some();
         let unread = shared.unread().filter(|_| is_live && shared.lent.is_empty());
-        let held = shared.streams.iter().filter_map(|standing| standing.ages.held_until);
+        let held = shared.streams.iter().filter_map(|subscription| subscription.ages.held_until);
         heard
-            .map(|standing| standing.lease)
+            .map(|subscription| subscription.lease)
             .chain(held)
-            .chain(live.filter_map(|standing| Some(standing.held?.1 + BEHIND)))
+            .chain(live.filter_map(|subscription| Some(subscription.held?.1 + BEHIND)))
             .chain(unread.map(|(_, arrived)| arrived + BEHIND))
             .min()
     }
@@ -253,9 +254,9 @@ impl Shared {
     /// Stops listening to a stream's subscription, and returns the number of the next.
     fn retire_inlet(&mut self, stream: usize) -> u64 {
         self.recalled.retain(|&recalled| recalled != stream);
-        let standing = &mut self.streams[stream];
-        (standing.inlets, standing.history) = (standing.inlets + 1, 0);
-        standing.inlets
+        let subscription = &mut self.streams[stream];
+        (subscription.inlets, subscription.history) = (subscription.inlets + 1, 0);
+        subscription.inlets
     }
 
     /// Hands out none of a stream's batches below this number.
@@ -276,34 +277,37 @@ impl Shared {
         else {
             return;
         };
-        let standing = &mut self.streams[stream];
-        standing.resume = Some(api::Start::After { next: batch.seq(), history: batch.follows() });
-        (standing.reported, standing.held) = (standing.reported.map(short_of_live), None);
+        let subscription = &mut self.streams[stream];
+        subscription.resume = Some(api::Start::After { next: batch.seq(), history: batch.follows() });
+        (subscription.reported, subscription.held) = (subscription.reported.map(short_of_live), None);
         self.entries.retain(|(turn, entry)| entry.stream != stream || *turn < first);
         self.recalled.push(stream);
     }
 
     fn push(&mut self, mut entry: Entry) {
         let is_recalled = self.recalled.contains(&entry.stream);
-        let standing = &mut self.streams[entry.stream];
-        let history = std::mem::take(&mut standing.history);
+        let subscription = &mut self.streams[entry.stream];
+        let history = std::mem::take(&mut subscription.history);
         match entry.delivery {
-            Delivery::State(state) if is_recalled => standing.reported = Some(short_of_live(state)),
+            Delivery::State(state) if is_recalled => subscription.reported = Some(short_of_live(state)),
             _ if is_recalled => {}
-            Delivery::Begin(_) if standing.resume.is_some() => {}
+            Delivery::Begin(_) if subscription.resume.is_some() => {}
             Delivery::Begin(next) => {
-                (standing.begin, standing.resume) =
+                (subscription.begin, subscription.resume) =
                     (Some((next, history)), Some(api::Start::After { next, history }))
             }
-            Delivery::State(state) => (standing.reported, standing.live_from) = (Some(state), self.turns),
+            Delivery::State(state) => {
+                (subscription.reported, subscription.live_from) = (Some(state), self.turns)
+            }
             Delivery::Batch { ref batch, .. } => {
                 entry.history = batch.history();
-                standing.resume = Some(api::Start::After { next: batch.seq() + 1, history: entry.history });
+                subscription.resume =
+                    Some(api::Start::After { next: batch.seq() + 1, history: entry.history });
                 self.enqueue(entry);
             }
             Delivery::Gap { ref seqs, .. } => {
                 entry.history = history;
-                standing.resume = Some(api::Start::After { next: seqs.end, history });
+                subscription.resume = Some(api::Start::After { next: seqs.end, history });
                 self.fold_into(&mut entry);
                 self.enqueue(entry);
             }
@@ -336,9 +340,9 @@ impl Shared {
             return None;
         }
         let is_ready = |(turn, it): &mut (u64, Entry)| {
-            let standing = &mut self.streams[it.stream];
-            let is_ready = standing.ages.release(&mut it.delivery, now);
-            standing.held = standing.held.or(Some((*turn, it.arrived))).filter(|_| !is_ready);
+            let subscription = &mut self.streams[it.stream];
+            let is_ready = subscription.ages.release(&mut it.delivery, now);
+            subscription.held = subscription.held.or(Some((*turn, it.arrived))).filter(|_| !is_ready);
             is_ready
         };
         let Some(place) = self.entries.iter_mut().position(is_ready) else {
@@ -365,7 +369,7 @@ impl Shared {
     /// Streams share the queue, so a reader that is late with one is behind in all.
     fn judge_reader(&mut self, now: Time) {
         if self.unread().is_some_and(|(_, arrived)| now.since(arrived) >= BEHIND) {
-            self.streams.iter_mut().for_each(|standing| standing.live_from = self.turns);
+            self.streams.iter_mut().for_each(|subscription| subscription.live_from = self.turns);
         }
     }
 
@@ -373,21 +377,21 @@ impl Shared {
     fn notice(&mut self, now: Time) -> Option<Entry> {
         let (reached, ended) = (self.unread().map_or(self.turns, |(turn, _)| turn), self.ended.is_some());
         let draining = ended && !self.entries.is_empty();
-        self.streams.iter_mut().enumerate().find_map(|(stream, standing)| {
-            if standing.held.is_some_and(|(_, arrived)| now.since(arrived) >= BEHIND) {
-                standing.live_from = self.turns;
+        self.streams.iter_mut().enumerate().find_map(|(stream, subscription)| {
+            if subscription.held.is_some_and(|(_, arrived)| now.since(arrived) >= BEHIND) {
+                subscription.live_from = self.turns;
             }
-            let reached = standing.held.map_or(reached, |(turn, _)| turn.min(reached));
-            let (begin, history) = standing.begin.take().unzip();
+            let reached = subscription.held.map_or(reached, |(turn, _)| turn.min(reached));
+            let (begin, history) = subscription.begin.take().unzip();
             let delivery = begin.map(Delivery::Begin).or_else(|| {
-                let state = match standing.reported {
+                let state = match subscription.reported {
                     _ if draining => StreamState::Silent,
                     _ if ended => return None,
-                    _ if now >= standing.lease => StreamState::Silent,
-                    Some(StreamState::Live) if reached < standing.live_from => StreamState::Behind,
+                    _ if now >= subscription.lease => StreamState::Silent,
+                    Some(StreamState::Live) if reached < subscription.live_from => StreamState::Behind,
                     state => state?,
                 };
-                (standing.told.replace(state) != Some(state)).then_some(Delivery::State(state))
+                (subscription.told.replace(state) != Some(state)).then_some(Delivery::State(state))
             })?;
             Some(Entry::new(stream, delivery, now, history.unwrap_or_default()))
         })

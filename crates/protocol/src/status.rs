@@ -12,7 +12,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::mesh::progress::{NEWEST_FORMAT, TOPOLOGY_HASH, short_hash};
-pub use crate::mesh::progress::{Standing, State, unheard_after};
+pub use crate::mesh::progress::{State, StreamStatus, unheard_after};
 
 /// The answer to a status request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub struct NodeStatus {
     /// How much a second they rose between its last two words.
     pub rates: BTreeMap<String, f32>,
     /// How it stands with each stream.
-    pub streams: BTreeMap<String, Standing>,
+    pub streams: BTreeMap<String, StreamStatus>,
     /// How many batches expired before a subscriber of this receiver had them, in all of its runs.
     #[serde(default)]
     pub missed: u64,

@@ -36,7 +36,7 @@ pub enum Event {
     Alarm { kind: String, detail: String },
     /// On a monitor: how the receiver `by` stood with its streams. `signed` is its own word in base64,
     /// under the key that the topology's `version` lists for it.
-    Progress { by: String, streams: BTreeMap<String, Standing>, version: u64, signed: String },
+    Progress { by: String, streams: BTreeMap<String, StreamStatus>, version: u64, signed: String },
     /// The second of `ends` says that the first sealed false bytes. One of them lies, and nothing shows which.
     Suspected { link: String, ends: [String; 2] },
     /// `source` has become the writer in place of `from`: by itself if `automatic`, and else at an operator's word.
@@ -100,7 +100,7 @@ impl fmt::Display for Event {
 
 /// How a node stands with one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct StreamStatus {
     /// Its state.
     pub state: State,
     /// The newest number that it knows to be committed.

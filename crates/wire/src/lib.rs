@@ -28,7 +28,7 @@ pub use budget::Budget;
 pub use clock::{Age, DRIFT, StreamClock, Tie, Ties};
 pub use counter::{Counter, Counters};
 pub use entropy::Entropy;
-pub use event::{Event, LinkFault, REMIND, Standing, State};
+pub use event::{Event, LinkFault, REMIND, State, StreamStatus};
 pub use flight::{
     AddressProof, Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader,
     Generation, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS,

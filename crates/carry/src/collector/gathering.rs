@@ -24,12 +24,12 @@ pub struct Held {
     pub parcel: u16,
     pub index: u8,
     pub uplink: NodeId,
-    pub standing: Standing,
+    pub contribution: Contribution,
     pub bytes: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Contribution {
     /// It has not been counted toward the rank yet.
     New,
     /// It raised the rank.
@@ -42,7 +42,7 @@ pub enum Standing {
 
 impl Held {
     fn is_suspect(&self) -> bool {
-        self.standing == Standing::False
+        self.contribution == Contribution::False
     }
 }
 
@@ -97,8 +97,9 @@ impl Gathering {
         if let Some((batch, finding)) = self.decode_unranked(terms, packets, receiver) {
             return Outcome::Decoded(batch, finding);
         }
-        for held in packets.iter_mut().filter(|held| held.standing == Standing::New) {
-            held.standing = if self.rank.insert(&held.bytes) { Standing::Basis } else { Standing::Spare };
+        for held in packets.iter_mut().filter(|held| held.contribution == Contribution::New) {
+            held.contribution =
+                if self.rank.insert(&held.bytes) { Contribution::Basis } else { Contribution::Spare };
         }
         let newly_full = self.rank.is_full() && self.tally_enough(receiver);
         let other_way = self.failure == Some(Failure::Refused) && cue.feed_finished;
@@ -132,7 +133,7 @@ impl Gathering {
         receiver: &mut Receiver,
     ) -> Option<(Generation, Finding)> {
         let (basis, spares) = packets.split_at_checked(self.shape.n)?;
-        if packets.iter().any(|held| held.standing != Standing::New) || !receiver.desk.hopes() {
+        if packets.iter().any(|held| held.contribution != Contribution::New) || !receiver.desk.hopes() {
             return None;
         }
         let [basis, spares] = [basis, spares].map(|some| some.iter().map(|held| &held.bytes[..]).collect());
@@ -192,14 +193,17 @@ impl Gathering {
         packets: &[Held],
         receiver: &mut Receiver,
     ) -> Result<(Generation, Errata), Failure> {
-        let with = |standing| {
-            packets.iter().filter(move |held| held.standing == standing).map(|held| &held.bytes[..])
+        let with = |contribution| {
+            packets.iter().filter(move |held| held.contribution == contribution).map(|held| &held.bytes[..])
         };
         let mut basis = Vec::with_capacity(self.shape.n + self.shape.t() + 1);
-        basis.extend(with(Standing::Basis));
+        basis.extend(with(Contribution::Basis));
         let judge = &mut receiver.desk.judge;
-        match judge.decode(terms, self.generation, Sorted { basis, spares: with(Standing::Spare).collect() })
-        {
+        match judge.decode(
+            terms,
+            self.generation,
+            Sorted { basis, spares: with(Contribution::Spare).collect() },
+        ) {
             Err(Failure::Short) if packets.iter().any(Held::is_suspect) => {
                 let all = packets.iter().map(|held| &held.bytes[..]);
                 judge.decode(terms, self.generation, Sorted::new(self.shape.n, all))

@@ -10,7 +10,7 @@ use rankcast_wire::{Generation, Time};
 use super::{
     Receiver,
     deferred::Audit,
-    gathering::{Held, Standing},
+    gathering::{Contribution, Held},
     reception::{Case, Cue, Reception},
 };
 use crate::{
@@ -88,7 +88,7 @@ impl Landing {
         let Some(at) = self.parcels.iter().rposition(|parcel| parcel.id == id) else { return };
         self.progress.hear(receiver.out.now);
         if let Trust::Unchecked = self.parcels[at].trust {
-            self.hold(at, packets.into_iter().map(|packet| (packet, Standing::New)), receiver.out.now);
+            self.hold(at, packets.into_iter().map(|packet| (packet, Contribution::New)), receiver.out.now);
         } else {
             self.vet(at, packets, receiver);
         }
@@ -121,20 +121,22 @@ impl Landing {
                 if let Trust::Vouched(voucher) = trust { Intake::new(voucher, generation) } else { None };
             let verdicts =
                 intake.map_or_else(|| vec![false; packets.len()], |mut intake| intake.add(&packets));
-            let standings =
-                verdicts.into_iter().map(|is_true| if is_true { Standing::New } else { Standing::False });
+            let contributions = verdicts
+                .into_iter()
+                .map(|is_true| if is_true { Contribution::New } else { Contribution::False });
             let packets = packets.into_iter().map(|(index, bytes)| Packet { generation, index, bytes });
-            judged.extend(packets.zip(standings));
+            judged.extend(packets.zip(contributions));
         }
-        let false_packets = judged.iter().filter(|(_, standing)| *standing == Standing::False).count();
+        let false_packets =
+            judged.iter().filter(|(_, contribution)| *contribution == Contribution::False).count();
         receiver.tallies.add_false(&self.terms, &self.route.feeds[id.feed], false_packets, receiver.out);
         self.hold(at, judged.into_iter(), receiver.out.now);
     }
 
-    fn hold(&mut self, at: usize, packets: impl Iterator<Item = (Packet, Standing)>, now: Time) {
+    fn hold(&mut self, at: usize, packets: impl Iterator<Item = (Packet, Contribution)>, now: Time) {
         let Some(uplink) = self.route.parent(self.parcels[at].id.feed) else { return };
-        for (Packet { generation, index, bytes }, standing) in packets {
-            let held = Held { parcel: at as u16, index, uplink, standing, bytes };
+        for (Packet { generation, index, bytes }, contribution) in packets {
+            let held = Held { parcel: at as u16, index, uplink, contribution, bytes };
             self.receptions[usize::from(generation)].add(held, now);
         }
     }

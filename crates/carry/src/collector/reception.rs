@@ -8,7 +8,7 @@ use rankcast_wire::{Counter, Generation, Time};
 
 use super::{
     Receiver,
-    gathering::{Gathering, Held, Outcome, Standing},
+    gathering::{Contribution, Gathering, Held, Outcome},
 };
 
 /// A generation to audit, without its vouchers.
@@ -169,7 +169,7 @@ impl Reception {
     /// Checks packets that took no part in a decode.
     fn check(&mut self, batch: Generation, receiver: &mut Receiver) {
         let packets: Vec<_> = self.packets.iter().map(|held| &held.bytes[..]).collect();
-        if self.packets.iter().all(|held| held.standing != Standing::False)
+        if self.packets.iter().all(|held| held.contribution != Contribution::False)
             && receiver.desk.judge.all_clean(self.shape, &batch, &packets)
         {
             self.release();

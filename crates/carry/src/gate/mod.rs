@@ -28,7 +28,7 @@ pub use self::window::FlightId;
 use self::{
     inbox::{Inbox, Place, Slot, State},
     lateness::Lateness,
-    window::{Standing, Window},
+    window::{Freshness, Window},
 };
 use crate::{
     Tallies,
@@ -358,13 +358,13 @@ impl Gate {
         if self.window.get(&hash).is_some() {
             return Ok(hash);
         }
-        let (route, stale) = match self.window.standing(&claimed) {
-            Standing::New(route) => (route, false),
-            Standing::Stale(route) if route.stages.is_empty() && inbox.stale.take(out.now, 1) => {
+        let (route, stale) = match self.window.freshness(&claimed) {
+            Freshness::New(route) => (route, false),
+            Freshness::Stale(route) if route.stages.is_empty() && inbox.stale.take(out.now, 1) => {
                 (route, true)
             }
-            Standing::Stale(_) => return Err(State::Refused),
-            Standing::PlanMissing => {
+            Freshness::Stale(_) => return Err(State::Refused),
+            Freshness::PlanMissing => {
                 if inbox.reminders.take(out.now, 1) {
                     passed.missing.push(MissingPlan { hash: claimed.plan, link });
                 }

@@ -76,7 +76,7 @@ struct HeldRota {
 type Seniority = (u64, (u64, u32));
 
 /// What a header that is not in the window would be, if its signature held.
-pub enum Standing {
+pub enum Freshness {
     New(Arc<Route>),
     Stale(Arc<Route>),
     PlanMissing,
@@ -126,15 +126,15 @@ impl Window {
         self.fresh.get_mut(header)
     }
 
-    pub fn standing(&self, header: &FlightHeader) -> Standing {
+    pub fn freshness(&self, header: &FlightHeader) -> Freshness {
         let mut plans =
             self.rotas.iter().flat_map(|(&at, rota)| rota.turns.values().map(move |plan| (at, plan)));
         match plans.find(|(_, plan)| plan.route.plan.plan.hash() == header.plan) {
             Some((seniority, plan)) if header.first < plan.floor || Some(seniority) <= self.retired => {
-                Standing::Stale(Arc::clone(&plan.route))
+                Freshness::Stale(Arc::clone(&plan.route))
             }
-            Some((_, plan)) => Standing::New(Arc::clone(&plan.route)),
-            None => Standing::PlanMissing,
+            Some((_, plan)) => Freshness::New(Arc::clone(&plan.route)),
+            None => Freshness::PlanMissing,
         }
     }
 

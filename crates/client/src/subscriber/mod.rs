@@ -10,7 +10,7 @@ mod ledger;
 mod reading;
 mod repeats;
 mod run;
-mod standings;
+mod states;
 
 use std::{future::poll_fn, task::Poll, time::Duration};
 

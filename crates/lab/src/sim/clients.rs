@@ -18,7 +18,7 @@ use rankcast_wire::{
 use super::{
     Stage,
     confirming::Confirming,
-    standings::{Reader, Standings},
+    states::{Reader, ReaderStates},
 };
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
@@ -87,7 +87,7 @@ pub struct Clients {
     tickets: Ticket,
     /// Errands to run again, by when.
     later: VecDeque<(Micros, NodeId, Errand)>,
-    standings: Standings,
+    states: ReaderStates,
     slow_readers: BTreeMap<Reader, Reading>,
     /// The credit that slow readers will return, by when, and the stream that it is for.
     credits: BTreeMap<(Micros, NodeId, Ticket), (usize, u32)>,
@@ -142,7 +142,7 @@ impl Clients {
             tickets: open.len() as Ticket,
             open,
             later: VecDeque::new(),
-            standings: Standings::default(),
+            states: ReaderStates::default(),
             slow_readers,
             credits: BTreeMap::new(),
             dead: Vec::new(),
@@ -159,7 +159,7 @@ impl Clients {
     pub fn deadline(&mut self) -> Option<Micros> {
         let open = self.publishers.iter_mut().filter(|publisher| publisher.pending.len() < WINDOW);
         open.filter_map(|publisher| Some(publisher.load.as_mut()?.peek()?.at))
-            .chain(self.standings.deadline())
+            .chain(self.states.deadline())
             .min()
     }
 
@@ -171,7 +171,7 @@ impl Clients {
             let ((_, node, ticket), (stream, credit)) = due.remove_entry();
             stage.world.request(node, lane(stream), Request::Credit { ticket, credit });
         }
-        while let Some(((node, stream, reader), state)) = self.standings.news(stage.now()) {
+        while let Some(((node, stream, reader), state)) = self.states.news(stage.now()) {
             stage.received(node, stream, reader, got(&Delivery::State(state)));
         }
         (0..self.publishers.len()).for_each(|stream| self.publish(stage, stream));
@@ -287,7 +287,7 @@ impl Clients {
         self.dead.push(node);
         for (_, errand) in self.open.range(tickets_at(node)) {
             if let Errand::Subscribe { stream, reader } = *errand {
-                self.standings.report(stage.now(), (node, stream, reader), StreamState::Silent);
+                self.states.report(stage.now(), (node, stream, reader), StreamState::Silent);
             }
         }
     }
@@ -310,7 +310,7 @@ impl Clients {
         let Some(errand) = self.open.get(&(node, ticket)).cloned() else { return };
         match (&errand, &answer) {
             (&Errand::Subscribe { stream, reader }, Answer::Lease(until)) => {
-                return self.standings.renew(
+                return self.states.renew(
                     stage.now(),
                     (node, stream, reader),
                     (WALL_START + until.0) as Micros,
@@ -347,7 +347,7 @@ impl Clients {
             (Errand::Publish { stream, .. }, _) => self.fail_over(stage.now(), stream),
             (errand @ (Errand::Subscribe { .. } | Errand::Takeover { .. }), Answer::Failed(_)) => {
                 if let Errand::Subscribe { stream, reader } = errand {
-                    self.standings.report(stage.now(), (node, stream, reader), StreamState::Silent);
+                    self.states.report(stage.now(), (node, stream, reader), StreamState::Silent);
                 }
                 self.later.push_back((stage.now() + BACK_OFF, node, errand));
             }
@@ -358,8 +358,8 @@ impl Clients {
     fn delivered(&mut self, stage: &mut Stage, who: Reader, ticket: Ticket, delivery: &Delivery) {
         let ((node, stream, reader), now, zero) = (who, stage.now(), stage.records.manifest.zero);
         match delivery {
-            Delivery::State(state) => return self.standings.report(now, who, *state),
-            Delivery::Begin(_) => self.standings.begin(who),
+            Delivery::State(state) => return self.states.report(now, who, *state),
+            Delivery::Begin(_) => self.states.begin(who),
             Delivery::Batch { batch, .. } => {
                 self.histories.insert(who, batch.history());
                 let read = self.slow_readers.get_mut(&who).map_or(now, |reading| {

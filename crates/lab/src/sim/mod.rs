@@ -3,7 +3,7 @@
 mod clients;
 mod confirming;
 mod seeds;
-mod standings;
+mod states;
 
 use std::{
     collections::BTreeMap,

@@ -28,7 +28,7 @@ const CUT_OFF: Duration = Duration::from_secs(2);
 const IDS: std::ops::Range<u64> = 2..1 << 53;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+enum SeatStatus {
     /// It has had no part in a quorum since this time.
     Outside(Time),
     /// No writer is there to seat it, but it has caught up, and is a quorum together with every other seat (rule 4).
@@ -41,7 +41,7 @@ enum Standing {
 pub struct Tenure {
     pub run: Run,
     pub doubt: Option<Doubt>,
-    standing: Standing,
+    status: SeatStatus,
     /// Its disk is new, and this run has yet to count.
     pub is_refilling: bool,
     /// It counts on a new disk, and operators have yet to hear that it has copied all.
@@ -68,7 +68,7 @@ impl Tenure {
         Self {
             run,
             doubt: None,
-            standing: Standing::Outside(out.now),
+            status: SeatStatus::Outside(out.now),
             is_refilling: disk.is_none(),
             is_refill_untold: false,
             in_touch: out.now,
@@ -81,7 +81,7 @@ impl Tenure {
     /// Gives up this run, and with it any seat.
     pub fn renew(&mut self, rng: &mut ChaCha8Rng, out: &mut Outbox) {
         let since = self.doubt.take().map_or(out.now, |doubt| doubt.began);
-        (self.run.id, self.standing) = (draw(rng, out), Standing::Outside(since));
+        (self.run.id, self.status) = (draw(rng, out), SeatStatus::Outside(since));
     }
 
     /// The same, for a keeper that knows that it has lost part of its log.
@@ -92,7 +92,7 @@ impl Tenure {
 
 impl Replica {
     pub fn counts(&self) -> bool {
-        self.is_sound() && !matches!(self.tenure.standing, Standing::Outside(_))
+        self.is_sound() && !matches!(self.tenure.status, SeatStatus::Outside(_))
     }
 
     /// Whether it should hold the log. A spare copies nothing until a writer or an order calls on it.
@@ -153,9 +153,9 @@ impl Replica {
         let is_seated =
             charter.is_some_and(|it| it.lists().all(|seats| seats.holds(group.me, self.tenure.run)));
         let is_seated = is_seated && !self.tenure.is_cut_off;
-        match (is_seated, self.tenure.standing) {
-            (true, Standing::Outside(_) | Standing::Backed) => self.stand(Standing::Seated, group, out),
-            (false, Standing::Seated) => self.stand(Standing::Outside(out.now), group, out),
+        match (is_seated, self.tenure.status) {
+            (true, SeatStatus::Outside(_) | SeatStatus::Backed) => self.stand(SeatStatus::Seated, group, out),
+            (false, SeatStatus::Seated) => self.stand(SeatStatus::Outside(out.now), group, out),
             _ => {}
         }
     }
@@ -185,10 +185,10 @@ impl Replica {
             None => false,
         };
         let is_backed = is_needed && !self.lags(out.now) && !self.fencing.has_writer(out.now);
-        match (is_backed, self.tenure.standing) {
-            (true, Standing::Outside(_)) => self.stand(Standing::Backed, group, out),
+        match (is_backed, self.tenure.status) {
+            (true, SeatStatus::Outside(_)) => self.stand(SeatStatus::Backed, group, out),
             // A writer that has come is about to seat it.
-            (false, Standing::Backed) if !is_needed => self.stand(Standing::Outside(out.now), group, out),
+            (false, SeatStatus::Backed) if !is_needed => self.stand(SeatStatus::Outside(out.now), group, out),
             _ => {}
         }
     }
@@ -216,9 +216,9 @@ impl Replica {
         heard.map(|peer| peer.state.commit).max().unwrap_or_default()
     }
 
-    fn stand(&mut self, standing: Standing, group: &mut Group, out: &mut Outbox) {
-        let was = std::mem::replace(&mut self.tenure.standing, standing);
-        if !matches!(was, Standing::Outside(_)) {
+    fn stand(&mut self, status: SeatStatus, group: &mut Group, out: &mut Outbox) {
+        let was = std::mem::replace(&mut self.tenure.status, status);
+        if !matches!(was, SeatStatus::Outside(_)) {
             return;
         }
         let index = self.store.index();
@@ -246,7 +246,7 @@ impl Replica {
     /// Tells operators why it has long had no seat.
     pub fn explain_absence(&self, group: &mut Group, out: &mut Outbox) {
         let is_overdue =
-            matches!(self.tenure.standing, Standing::Outside(since) if out.now.since(since) >= PATIENCE);
+            matches!(self.tenure.status, SeatStatus::Outside(since) if out.now.since(since) >= PATIENCE);
         if !is_overdue || !self.is_sound() || !self.is_wanted(group, out.now) {
             return;
         }

@@ -14,7 +14,7 @@ use super::{
     addressing::Addressing,
     admission::Admission,
     boarding::Numbered,
-    register::{Register, Standing},
+    register::{Register, RequestStatus},
     turns::{Turns, Waiting},
 };
 use crate::ledger::{MAX_PUBLISHERS, Receipt, is_temporary};
@@ -340,29 +340,29 @@ fn objection(
     let displaces = ledger.displaced_by(publisher).map(|(_, idlest)| idlest.seq);
     // A temporary id's client can tell from `forgotten_below` whether it is safe to go on.
     let goes_on = (displaces.is_some() && is_temporary(publisher)) || ledger.may_have_lost(publisher);
-    let (reason, retry) = match register.standing(publisher, request) {
-        Standing::Logged(Some((_, fingerprint, terms)))
+    let (reason, retry) = match register.status(publisher, request) {
+        RequestStatus::Logged(Some((_, fingerprint, terms)))
             if let Some(other) = difference(fingerprint, terms) =>
         {
             (format!("request {request} was already sent with {other}; go on from the last request"), false)
         }
-        Standing::Logged(Some((seq, ..))) => return Some((committed(Some(seq)), seq + 1)),
-        Standing::Logged(None) if register.incomplete_below.is_some() => {
+        RequestStatus::Logged(Some((seq, ..))) => return Some((committed(Some(seq)), seq + 1)),
+        RequestStatus::Logged(None) if register.incomplete_below.is_some() => {
             return Some((
                 unknown("the source has yet to learn this request's number from its keepers".into()),
                 0,
             ));
         }
-        Standing::Logged(None) => return Some((Answer::Outcome(Outcome::Unchecked), ledger.next)),
-        Standing::Forgotten => (forgotten(request), false),
+        RequestStatus::Logged(None) => return Some((Answer::Outcome(Outcome::Unchecked), ledger.next)),
+        RequestStatus::Forgotten => (forgotten(request), false),
         _ if ledger.has_displaced(publisher) => (displaced(publisher), false),
-        Standing::Early(first) if !(resumes && goes_on) => {
+        RequestStatus::Early(first) if !(resumes && goes_on) => {
             (format!("request {first} of this publisher has to come first"), true)
         }
         _ if !is_temporary(publisher) && displaces.is_some_and(|idlest| idlest >= oldest) => {
             (format!("{MAX_PUBLISHERS} other publishers have unexpired batches; reuse publisher ids"), true)
         }
-        Standing::Next | Standing::Early(_) => return None,
+        RequestStatus::Next | RequestStatus::Early(_) => return None,
     };
     Some((not_sent(reason, retry), 0))
 }
@@ -396,9 +396,9 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch, keys: &StreamKe
 }
 
 fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
-    match register.standing(publisher, request) {
-        Standing::Logged(known) => committed(known.map(|(seq, ..)| seq)),
-        Standing::Forgotten => unknown(forgotten(request)),
+    match register.status(publisher, request) {
+        RequestStatus::Logged(known) => committed(known.map(|(seq, ..)| seq)),
+        RequestStatus::Forgotten => unknown(forgotten(request)),
         // An id that has gone on since may have got further before.
         _ if register.is_restarted => unknown(
             "it is not in the log, but a restart of the log may have lost it, or the stream been renamed"
@@ -407,6 +407,6 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
         _ if register.ledger.displaced_by(publisher).is_some() => {
             unknown("the log remembers only the latest publishers, and this is not one".into())
         }
-        Standing::Next | Standing::Early(_) => not_sent("it is not in the log".into(), true),
+        RequestStatus::Next | RequestStatus::Early(_) => not_sent("it is not in the log".into(), true),
     }
 }

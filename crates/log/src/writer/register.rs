@@ -21,7 +21,7 @@ const SWEEP: usize = 4096;
 
 /// What the log says of a request.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum RequestStatus {
     /// It is the publisher's next.
     Next,
     /// This earlier request has to come first.
@@ -170,17 +170,17 @@ impl Register {
         self.silent_since(publisher, self.gaps.lost_below) > 0
     }
 
-    pub fn standing(&self, publisher: &str, request: u64) -> Standing {
+    pub fn status(&self, publisher: &str, request: u64) -> RequestStatus {
         match self.ledger.publishers.get(publisher).filter(|known| request <= known.last) {
             Some(known) if request == known.last => {
-                Standing::Logged(Some((known.seq, known.fingerprint, known.terms)))
+                RequestStatus::Logged(Some((known.seq, known.fingerprint, known.terms)))
             }
             Some(known) => match self.receipt(publisher, request) {
-                None if request < known.first => Standing::Forgotten,
-                receipt => Standing::Logged(receipt),
+                None if request < known.first => RequestStatus::Forgotten,
+                receipt => RequestStatus::Logged(receipt),
             },
-            None if request == self.last(publisher) + 1 => Standing::Next,
-            None => Standing::Early(self.last(publisher) + 1),
+            None if request == self.last(publisher) + 1 => RequestStatus::Next,
+            None => RequestStatus::Early(self.last(publisher) + 1),
         }
     }
 }
@@ -215,8 +215,8 @@ mod tests {
         send(register, "busy", 3 * REMEMBERED as u64);
         let first = 10_001 - IN_DOUBT as u64;
         assert_eq!(
-            register.standing("away", first),
-            Standing::Logged(Some((first, first.to_le_bytes(), RequestTerms::default())))
+            register.status("away", first),
+            RequestStatus::Logged(Some((first, first.to_le_bytes(), RequestTerms::default())))
         );
         assert_eq!(held(register), REMEMBERED + IN_DOUBT);
         send(register, "away", IN_DOUBT as u64);

@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{counter::Counter as Total, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rankcast_protocol::status::{NodeStatus, Standing, State, Status};
+use rankcast_protocol::status::{NodeStatus, State, Status, StreamStatus};
 use rankcast_topology::{Mesh, Role};
 use rankcast_wire::{Counter, LinkHealth};
 
@@ -207,7 +207,7 @@ impl Page {
     /// A monitor speaks of every node, so `subject` says which is meant.
     fn standings(&mut self, status: &Status) {
         let heard = || status.nodes.iter().filter(|node| !node.unheard);
-        let series = |read: fn(&Standing) -> f64| {
+        let series = |read: fn(&StreamStatus) -> f64| {
             heard().flat_map(move |node| {
                 node.streams.iter().map(move |(stream, standing)| {
                     (
@@ -217,7 +217,7 @@ impl Page {
                 })
             })
         };
-        let state = |standing: &Standing| match standing.state {
+        let state = |standing: &StreamStatus| match standing.state {
             State::Live => 0.0,
             State::Standby => 1.0,
             State::Behind => 2.0,

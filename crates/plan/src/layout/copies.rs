@@ -11,7 +11,7 @@ use crate::{
 
 impl Ground<'_> {
     /// Marks two uplinks of each receiver that has no line for the whole coded feed, if each of the two has room for
-    /// every copy. That goes by shares and not by standing, so a relay's lie or death moves no link to another encoding.
+    /// every copy. That goes by shares and not by what plans avoid, so a relay's lie or death moves no link to another encoding.
     pub(super) fn choose_copies(&mut self, topology: &Topology) {
         let (graph, tariff) = (self.graph, self.tariff);
         if !tariff.may_be_copied() {
@@ -29,7 +29,7 @@ impl Ground<'_> {
                 continue;
             }
             let offer = |way: WayId| {
-                let (ends, Footing { carriage, share, standing, loss, .. }) =
+                let (ends, Footing { carriage, share, avoidance, loss, .. }) =
                     (&graph.ways[way], self.footings[way]);
                 let most = share.min(tariff.bytes(tariff.n / 2, &carriage));
                 let declared = Loss::declared(topology, ends.link);
@@ -37,7 +37,7 @@ impl Ground<'_> {
                     .into_iter()
                     .map(|it| carriage.of_copies(it));
                 let copies = carriages.find(|it| tariff.bytes(tariff.n, it) <= most)?;
-                (graph.roles[ends.tail] == Role::Relay).then_some(((standing, ends.delay, way), copies))
+                (graph.roles[ends.tail] == Role::Relay).then_some(((avoidance, ends.delay, way), copies))
             };
             let mut offers = Vec::<(_, Carriage)>::from_iter(uplinks.into_iter().filter_map(offer));
             offers.sort_by_key(|&(order, _)| order);

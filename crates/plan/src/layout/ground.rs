@@ -14,8 +14,8 @@ const CATCH_UP_PACE: f64 = 2.0;
 
 /// Why to avoid a way, the mildest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    Good,
+pub enum Avoidance {
+    None,
     /// Every byte on it is paid for.
     Metered,
     Drained,
@@ -26,7 +26,7 @@ pub enum Standing {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Footing {
-    pub standing: Standing,
+    pub avoidance: Avoidance,
     /// The stream's share, in bytes a second.
     pub share: f64,
     /// What this layout's flows may use.
@@ -75,13 +75,14 @@ impl<'a> Ground<'a> {
         let mut footings: Vec<_> = (0..graph.ways.len()).map(footing).collect();
 
         let mut hops = vec![None; graph.nodes.len()];
-        for (vertex, depth) in graph.outward(source, |way| footings[way].standing != Standing::Down) {
+        for (vertex, depth) in graph.outward(source, |way| footings[way].avoidance != Avoidance::Down) {
             hops[vertex] = Some(depth);
         }
         for (way, footing) in graph.ways.iter().zip(&mut footings) {
             footing.carriage.trail = 1 + hops[way.tail].unwrap_or(0);
             // A node that is within reach must never wait for a feed that cannot come.
-            if hops[way.head].is_some() && (footing.standing == Standing::Down || hops[way.tail].is_none()) {
+            if hops[way.head].is_some() && (footing.avoidance == Avoidance::Down || hops[way.tail].is_none())
+            {
                 footing.budget = 0.0;
             }
             if footing.budget.is_finite() {
@@ -156,16 +157,16 @@ impl Footing {
         let way = &graph.ways[way];
         let (link, head) = (&topology.links[&way.link], graph.nodes[way.head]);
         let direction = (way.link, head);
-        let standing = if conditions.down.contains(&direction) {
-            Standing::Down
+        let avoidance = if conditions.down.contains(&direction) {
+            Avoidance::Down
         } else if conditions.suspect.contains(&direction) || conditions.quarantined.contains(&head) {
-            Standing::Distrusted
+            Avoidance::Distrusted
         } else if link.drained || topology.nodes[&head].drained {
-            Standing::Drained
+            Avoidance::Drained
         } else if topology.is_metered(way.link) {
-            Standing::Metered
+            Avoidance::Metered
         } else {
-            Standing::Good
+            Avoidance::None
         };
         let (n, tail, declared) =
             (topology.code.n(), graph.nodes[way.tail], Loss::declared(topology, way.link));
@@ -180,7 +181,7 @@ impl Footing {
             carriage.loss = loss.within(n, declared.spares(n).max(n / 2));
         }
         Self {
-            standing,
+            avoidance,
             share: 0.0,
             budget: 0.0,
             carriage,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Ask, Ground, Search,
-    ground::{Footing, Standing},
+    ground::{Avoidance, Footing},
 };
 use crate::graph::{Vertex, WayId};
 
@@ -37,7 +37,7 @@ pub fn relieve(ground: &mut Ground, short: &BTreeMap<Vertex, Vec<WayId>>) -> boo
 /// below which most generations would be short. Says whether it did either.
 fn thin(footing: &mut Footing, n: usize) -> bool {
     let Footing { carriage, loss, .. } = footing;
-    if carriage.top_ups || footing.budget == 0.0 || footing.standing == Standing::Down {
+    if carriage.top_ups || footing.budget == 0.0 || footing.avoidance == Avoidance::Down {
         return false;
     }
     if footing.top_ups.is_some() {

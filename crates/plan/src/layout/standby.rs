@@ -8,7 +8,7 @@ use super::{
     Ground, Layout,
     assemble::{SLACK, busy_crossing},
     detours::{DOUBTFUL, Detours, Length, Post, Use},
-    ground::{Footing, Standing},
+    ground::{Avoidance, Footing},
 };
 use crate::{
     Conditions, Feed, Loss, Stage, StageId,
@@ -76,7 +76,7 @@ impl Standbys<'_> {
 
     /// A way's use, if the layout has none for it, and its length.
     fn survey(&self, way: WayId) -> (Use, Length) {
-        let doubt = if self.ground.footings[way].standing <= Standing::Metered { 0 } else { DOUBTFUL };
+        let doubt = if self.ground.footings[way].avoidance <= Avoidance::Metered { 0 } else { DOUBTFUL };
         let length = self.ground.graph.ways[way].delay.as_micros() as Length + HOP + doubt;
         (if self.room(way) == self.ground.tariff.n { Use::Free } else { Use::Closed }, length)
     }
@@ -90,7 +90,7 @@ impl Standbys<'_> {
                 || self.topology.nodes[&head].drained
                 || self.conditions.falsifying.contains(&(link, head))
         };
-        if footing.standing != Standing::Good && is_shunned() {
+        if footing.avoidance != Avoidance::None && is_shunned() {
             return 0;
         }
         let widest = |carriage| tariff.widest(footing.share - self.loads[way], &carriage);

@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     Ground, Layout,
-    ground::Standing,
+    ground::Avoidance,
     legs::Legs,
     routes::{Router, Served},
     search::Price,
@@ -95,7 +95,7 @@ impl Mending<'_> {
         self.nodes[ends.tail].children += i64::from(self.nodes[ends.head].is_usual);
         let head = &mut self.nodes[ends.head];
         (head.feed, head.cost) = (Some(way), Some(cost + Price::of(self.ground, way).cost));
-        head.is_cut_off = is_cut_off || self.ground.footings[way].standing == Standing::Down;
+        head.is_cut_off = is_cut_off || self.ground.footings[way].avoidance == Avoidance::Down;
     }
 
     /// What it would cost to hang a way's head on it. Of equal paths, one that exists is the cheaper.
@@ -146,7 +146,7 @@ impl Mending<'_> {
             for &way in
                 graph.inbound[vertex].iter().filter(|&&way| self.nodes[graph.ways[way].tail].cost.is_some())
             {
-                if footings[way].standing == Standing::Down {
+                if footings[way].avoidance == Avoidance::Down {
                     cut.push(way);
                 } else if part.insert(graph.ways[way].tail) {
                     open.push(graph.ways[way].tail);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{Mesh, NodeId, Role, Verified};
-use rankcast_wire::{Event, Standing, State, Time};
+use rankcast_wire::{Event, State, StreamStatus, Time};
 
 use super::{
     board::Board,
@@ -85,7 +85,7 @@ pub fn node_status(mesh: &Mesh, board: &Board, node: NodeId, heard: Option<&Hear
     let missed_ago =
         seconds_ago.zip(silence).map(|(ago, more)| Duration::from_secs(ago).saturating_add(more));
     // A stream that the node should have and does not mention is not live.
-    let unmentioned = Standing { state: State::Silent, newest: 0, lag: 0 };
+    let unmentioned = StreamStatus { state: State::Silent, newest: 0, lag: 0 };
     let owed =
         mesh.streams.keys().filter(|&&id| heard.is_some() && role != Role::Relay && mesh.carries(node, id));
     let said = heard.into_iter().flat_map(|heard| heard.progress.streams.iter().copied());

@@ -9,7 +9,7 @@ use rankcast_topology::{
 use rankcast_wire::{
     BEAT, Counter, Counters, Event, Identity, Outbox, Time, charter::LogStatus, decode, encode,
 };
-pub use rankcast_wire::{Standing, State};
+pub use rankcast_wire::{State, StreamStatus};
 use serde::{Deserialize, Serialize};
 
 use super::{allowance::kind, missed::Missed, store};
@@ -52,7 +52,7 @@ pub struct Progress {
     /// By name, so that versions with other counters still understand each other. A name that starts with `_` is
     /// other news for monitors, and is not shown.
     pub counters: Vec<(String, u64)>,
-    pub streams: Vec<(StreamId, Standing)>,
+    pub streams: Vec<(StreamId, StreamStatus)>,
     /// Where the latest errors may have entered.
     pub sightings: Vec<Sighting>,
     /// Recent events as JSON, numbered within the run.
@@ -142,7 +142,7 @@ pub struct Teller {
     pub counters: Counters,
     pub missed: Missed,
     /// With when each stream's lane last spoke.
-    pub streams: BTreeMap<StreamId, (Standing, Time)>,
+    pub streams: BTreeMap<StreamId, (StreamStatus, Time)>,
     log: Option<LogStatus>,
     /// How many accounts this run has given.
     pub told: u64,
@@ -203,7 +203,7 @@ impl Teller {
     }
 
     /// Takes a lane's word. A new state is news, but may change again at any time, so it hurries nothing.
-    pub fn standing(&mut self, stream: StreamId, standing: Standing, now: Time) {
+    pub fn standing(&mut self, stream: StreamId, standing: StreamStatus, now: Time) {
         if self.streams.insert(stream, (standing, now)).is_none_or(|(old, _)| old.state != standing.state) {
             self.due = self.due.min(now + PERIOD);
         }
@@ -260,7 +260,7 @@ impl Teller {
         let alarms = standing
             .filter_map(|event| Some((alarm_counter(&event.kind), event.until?.since(out.now).as_secs())));
         // A lane whose thread hangs cannot take back that it is live.
-        let believed = |(standing, at): (Standing, Time)| Standing {
+        let believed = |(standing, at): (StreamStatus, Time)| StreamStatus {
             state: if out.now.since(at) > QUIET { State::Silent } else { standing.state },
             ..standing
         };

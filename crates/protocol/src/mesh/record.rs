@@ -62,7 +62,7 @@ pub fn reread_progress(signed: &str, mesh: &Mesh) -> Result<Event, Rejected> {
 #[cfg(test)]
 mod tests {
     use rankcast_topology::Sample;
-    use rankcast_wire::{Action, Lane, Standing};
+    use rankcast_wire::{Action, Lane, StreamStatus};
 
     use super::*;
 
@@ -80,7 +80,7 @@ mod tests {
                 version: mesh.version,
                 clock: out.now,
                 counters: Vec::new(),
-                streams: vec![(StreamId(0), Standing { state: State::Live, newest: minute, lag: 0 })],
+                streams: vec![(StreamId(0), StreamStatus { state: State::Live, newest: minute, lag: 0 })],
                 sightings: Vec::new(),
                 events: Vec::new(),
                 more: Default::default(),

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Input, Machine, Note, Output,
-    status::{Standing, State},
+    status::{State, StreamStatus},
 };
 
 const STREAM: StreamId = StreamId(0);
@@ -282,9 +282,9 @@ fn a_starved_relay_says_so_only_when_it_is_charged() {
 fn a_late_word_on_a_stream_that_the_node_has_left_is_not_passed_on() {
     let mesh = Sample::new().stream("s", &["a"]).stream("t", &["a"]).mesh();
     let mut source = MeshLane::new(&identity(&mesh, "s"));
-    let standing = Standing { state: State::Live, newest: 0, lag: 0 };
+    let standing = StreamStatus { state: State::Live, newest: 0, lag: 0 };
     for stream in [STREAM, StreamId(1)] {
-        said(&mut source, Input::Note(Note::Standing(stream, standing)), 1000);
+        said(&mut source, Input::Note(Note::StreamStatus(stream, standing)), 1000);
     }
     assert_eq!(Vec::from_iter(source.teller.streams.into_keys()), [STREAM]);
 }
@@ -302,7 +302,7 @@ fn a_mesh_of_twice_the_size_sends_its_monitors_no_more_words_and_its_news_as_soo
             gap = teller.deadline().since(out.now);
         }
         assert!(matches!((mesh.nodes.len() as f64 / gap.as_secs_f64()) as u64, 590..=600), "{gap:?}");
-        teller.standing(STREAM, Standing { state: State::Silent, newest: 0, lag: 0 }, out.now);
+        teller.standing(STREAM, StreamStatus { state: State::Silent, newest: 0, lag: 0 }, out.now);
         assert_eq!(teller.deadline(), out.now + Duration::from_secs(2));
     }
 }

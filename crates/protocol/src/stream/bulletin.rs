@@ -9,7 +9,7 @@ use rankcast_wire::{BEAT, Lane, Phase, Time, charter::LogStatus};
 use crate::{
     Note, Output,
     mesh::progress,
-    status::{Standing, State},
+    status::{State, StreamStatus},
 };
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -21,7 +21,7 @@ pub struct Bulletin {
     /// An input came too soon after the last bulletin to be in it.
     owed: bool,
     /// With when to say it again, which shows that the lane still runs and makes up for a dropped note.
-    standing: Option<(Standing, Time)>,
+    standing: Option<(StreamStatus, Time)>,
     tallies: Tallies,
     /// When a backlog may be told of again.
     backlog_due: Time,
@@ -49,7 +49,7 @@ impl Bulletin {
     /// Sends what has changed, unless the last bulletin is recent.
     pub fn post(
         &mut self,
-        standing: impl FnOnce() -> Option<Standing>,
+        standing: impl FnOnce() -> Option<StreamStatus>,
         tallies: Option<&Tallies>,
         out: &mut Output,
     ) {
@@ -62,7 +62,7 @@ impl Bulletin {
         self.standing.take_if(|(_, again)| *again <= now);
         if let Some(standing) = standing().filter(|&new| self.standing.is_none_or(|(old, _)| old != new)) {
             self.standing = Some((standing, now + progress::PERIOD));
-            out.notes.push((Lane::Mesh, Note::Standing(self.stream, standing)));
+            out.notes.push((Lane::Mesh, Note::StreamStatus(self.stream, standing)));
         }
         if let Some(tallies) = tallies.filter(|&tallies| *tallies != self.tallies) {
             self.tallies.clone_from(tallies);

@@ -7,7 +7,7 @@ use rankcast_wire::{Identity, Outbox, Time, Topic, earliest};
 use super::bulletin::Bulletin;
 use crate::{
     Input, Machine, Output,
-    status::{Standing, State},
+    status::{State, StreamStatus},
 };
 
 /// The ticket of a read for a monitor. Those of repairs count up from 0.
@@ -107,7 +107,7 @@ impl Machine for Keeper {
             false => State::Behind,
         };
         self.bulletin.post(
-            || Some(Standing { state, newest: extent.map_or(0, |extent| extent.next - 1), lag: 0 }),
+            || Some(StreamStatus { state, newest: extent.map_or(0, |extent| extent.next - 1), lag: 0 }),
             None,
             out,
         );

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Input, Machine, Note, Output,
-    status::{Standing, State},
+    status::{State, StreamStatus},
 };
 
 pub struct Source {
@@ -217,7 +217,7 @@ impl Machine for Source {
             let writing = if self.writer.takes_batches(now) { State::Live } else { State::Behind };
             let (state, newest) =
                 self.writer.extent().map_or((State::Standby, 0), |extent| (writing, extent.next - 1));
-            Some(Standing { state, newest, lag: 0 })
+            Some(StreamStatus { state, newest, lag: 0 })
         };
         self.bulletin.post(standing, None, out);
         self.bulletin.post_log(|| self.writer.status(now), out);

@@ -12,10 +12,10 @@ const WARNING: Duration = Duration::from_millis(300);
 const GRACE: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
-pub(super) struct Standings(BTreeMap<String, Standing>);
+pub(super) struct StreamStates(BTreeMap<String, LeasedState>);
 
 #[derive(Default)]
-struct Standing {
+struct LeasedState {
     reported: Option<i32>,
     told: Option<i32>,
     /// When its lease ends.
@@ -23,7 +23,7 @@ struct Standing {
     doubted: Option<Duration>,
 }
 
-impl Standings {
+impl StreamStates {
     pub fn report(&mut self, stream: String, state: i32) {
         self.0.entry(stream).or_default().reported = Some(state);
     }
@@ -34,45 +34,45 @@ impl Standings {
 
     /// Whether the node has reported the stream's source as heard, under a lease that still runs.
     pub fn is_heard(&self, stream: &str, now: Duration) -> bool {
-        self.0.get(stream).is_some_and(|standing| {
-            standing.reported.is_some_and(|state| state != SILENT) && now < standing.lease
-        })
+        self.0
+            .get(stream)
+            .is_some_and(|leased| leased.reported.is_some_and(|state| state != SILENT) && now < leased.lease)
     }
 
     /// Notes which leases are in doubt, and returns whether one newly is.
     pub fn doubt(&mut self, now: Duration) -> bool {
         let mut newly = false;
-        for standing in self.0.values_mut() {
-            let ending = standing.relied_on().is_some_and(|end| now + WARNING >= end);
-            newly |= ending && standing.doubted.is_none();
-            standing.doubted = standing.doubted.or(Some(now)).filter(|_| ending);
+        for leased in self.0.values_mut() {
+            let ending = leased.relied_on().is_some_and(|end| now + WARNING >= end);
+            newly |= ending && leased.doubted.is_none();
+            leased.doubted = leased.doubted.or(Some(now)).filter(|_| ending);
         }
         newly
     }
 
     /// A silence that needs no word from the node.
     pub fn lapse(&mut self, now: Duration) -> Option<proto::Event> {
-        let lapsed = |standing: &Standing| standing.doubted.is_some() && standing.deadline() <= Some(now);
-        let (stream, standing) = self.0.iter_mut().find(|(_, standing)| lapsed(standing))?;
-        Some(standing.tell(stream, SILENT))
+        let lapsed = |leased: &LeasedState| leased.doubted.is_some() && leased.deadline() <= Some(now);
+        let (stream, leased) = self.0.iter_mut().find(|(_, leased)| lapsed(leased))?;
+        Some(leased.tell(stream, SILENT))
     }
 
     /// Whether the node has said something that the reader has not been told.
     pub fn have_news(&self) -> bool {
-        self.0.values().any(|standing| standing.reported != standing.told)
+        self.0.values().any(|leased| leased.reported != leased.told)
     }
 
     /// The next such state, of those that are still true.
     pub fn take_news(&mut self, now: Duration) -> Option<proto::Event> {
-        self.0.iter_mut().find_map(|(stream, standing)| {
-            let state = standing.reported.filter(|&state| Some(state) != standing.told)?;
-            (state == SILENT || now < standing.lease).then(|| standing.tell(stream, state))
+        self.0.iter_mut().find_map(|(stream, leased)| {
+            let state = leased.reported.filter(|&state| Some(state) != leased.told)?;
+            (state == SILENT || now < leased.lease).then(|| leased.tell(stream, state))
         })
     }
 
     /// Whether the reader takes every stream for silent.
     pub fn are_silent(&self) -> bool {
-        !self.0.is_empty() && self.0.values().all(|standing| standing.told == Some(SILENT))
+        !self.0.is_empty() && self.0.values().all(|leased| leased.told == Some(SILENT))
     }
 
     /// When a stream's lease ends.
@@ -82,16 +82,16 @@ impl Standings {
 
     /// Whether every lease that the reader relies on still runs.
     pub fn hold(&self, now: Duration) -> bool {
-        self.0.values().filter_map(Standing::relied_on).all(|end| now < end)
+        self.0.values().filter_map(LeasedState::relied_on).all(|end| now < end)
     }
 
     /// When a doubt or a lapse is next due.
     pub fn deadline(&self) -> Option<Duration> {
-        self.0.values().filter_map(Standing::deadline).min()
+        self.0.values().filter_map(LeasedState::deadline).min()
     }
 }
 
-impl Standing {
+impl LeasedState {
     /// The lease's end, unless the reader already takes the stream for silent.
     fn relied_on(&self) -> Option<Duration> {
         Some(self.lease).filter(|_| self.reported.is_some() && self.told != Some(SILENT))
@@ -114,55 +114,55 @@ mod tests {
 
     const LIVE: i32 = proto::State::Live as i32;
 
-    fn renew(standings: &mut Standings, until_ms: u64) {
-        standings.renew(proto::Lease { stream: "north".into(), until_us: until_ms * 1000 });
+    fn renew(states: &mut StreamStates, until_ms: u64) {
+        states.renew(proto::Lease { stream: "north".into(), until_us: until_ms * 1000 });
     }
 
     /// What a reader is told, and whether it may have a batch.
-    fn look(standings: &mut Standings, ms: u64) -> (Option<i32>, bool) {
+    fn look(states: &mut StreamStates, ms: u64) -> (Option<i32>, bool) {
         let now = Duration::from_millis(ms);
-        standings.doubt(now);
-        let event = standings.lapse(now).or_else(|| standings.take_news(now));
+        states.doubt(now);
+        let event = states.lapse(now).or_else(|| states.take_news(now));
         let state = event.map(|event| if let Some(Kind::State(state)) = event.kind { state } else { 0 });
-        (state, standings.hold(now))
+        (state, states.hold(now))
     }
 
-    fn live_until_3500() -> Standings {
-        let mut standings = Standings::default();
-        renew(&mut standings, 3500);
-        standings.report("north".into(), LIVE);
-        assert_eq!(look(&mut standings, 0), (Some(LIVE), true));
-        standings
+    fn live_until_3500() -> StreamStates {
+        let mut states = StreamStates::default();
+        renew(&mut states, 3500);
+        states.report("north".into(), LIVE);
+        assert_eq!(look(&mut states, 0), (Some(LIVE), true));
+        states
     }
 
     #[test]
     fn a_reader_that_waits_is_told_as_the_lease_ends() {
-        let mut standings = live_until_3500();
-        assert_eq!(standings.deadline(), Some(Duration::from_millis(3200)));
-        assert_eq!(look(&mut standings, 3210), (None, true));
-        assert_eq!(standings.deadline(), Some(Duration::from_millis(3500)));
-        assert_eq!(look(&mut standings, 3500), (Some(SILENT), true));
-        assert_eq!(standings.deadline(), None);
+        let mut states = live_until_3500();
+        assert_eq!(states.deadline(), Some(Duration::from_millis(3200)));
+        assert_eq!(look(&mut states, 3210), (None, true));
+        assert_eq!(states.deadline(), Some(Duration::from_millis(3500)));
+        assert_eq!(look(&mut states, 3500), (Some(SILENT), true));
+        assert_eq!(states.deadline(), None);
     }
 
     #[test]
     fn a_reader_that_was_away_finds_its_renewal() {
-        let mut standings = live_until_3500();
-        assert_eq!(look(&mut standings, 9000), (None, false));
-        renew(&mut standings, 12_000);
-        assert_eq!(look(&mut standings, 9300), (None, true));
+        let mut states = live_until_3500();
+        assert_eq!(look(&mut states, 9000), (None, false));
+        renew(&mut states, 12_000);
+        assert_eq!(look(&mut states, 9300), (None, true));
     }
 
     #[test]
     fn late_renewals_neither_put_a_silence_off_nor_end_it() {
-        let mut standings = live_until_3500();
+        let mut states = live_until_3500();
         for (ms, expected) in [(9000, (None, false)), (9100, (None, false)), (9150, (Some(SILENT), true))] {
-            renew(&mut standings, ms - 1000);
-            assert_eq!(look(&mut standings, ms), expected);
+            renew(&mut states, ms - 1000);
+            assert_eq!(look(&mut states, ms), expected);
         }
-        standings.report("north".into(), LIVE);
-        assert_eq!(look(&mut standings, 9300), (None, true));
-        renew(&mut standings, 12_000);
-        assert_eq!(look(&mut standings, 9400), (Some(LIVE), true));
+        states.report("north".into(), LIVE);
+        assert_eq!(look(&mut states, 9300), (None, true));
+        renew(&mut states, 12_000);
+        assert_eq!(look(&mut states, 9400), (Some(LIVE), true));
     }
 }

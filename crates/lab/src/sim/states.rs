@@ -11,23 +11,23 @@ use crate::records::Micros;
 pub type Reader = (NodeId, usize, usize);
 
 #[derive(Default)]
-struct Standing {
+struct LeasedState {
     reported: Option<StreamState>,
     told: Option<StreamState>,
     lease: Micros,
 }
 
 #[derive(Default)]
-pub struct Standings {
-    all: BTreeMap<Reader, Standing>,
+pub struct ReaderStates {
+    all: BTreeMap<Reader, LeasedState>,
     /// When to look at each again.
     due: BTreeSet<(Micros, Reader)>,
 }
 
-impl Standings {
+impl ReaderStates {
     /// A new subscription has been told nothing.
     pub fn begin(&mut self, reader: Reader) {
-        self.all.entry(reader).and_modify(|standing| (standing.reported, standing.told) = (None, None));
+        self.all.entry(reader).and_modify(|leased| (leased.reported, leased.told) = (None, None));
     }
 
     pub fn report(&mut self, now: Micros, reader: Reader, state: StreamState) {
@@ -49,7 +49,8 @@ impl Standings {
     pub fn news(&mut self, now: Micros) -> Option<(Reader, StreamState)> {
         while self.deadline()? <= now {
             let (_, reader) = self.due.pop_first()?;
-            let Some(Standing { reported: Some(reported), told, lease }) = self.all.get_mut(&reader) else {
+            let Some(LeasedState { reported: Some(reported), told, lease }) = self.all.get_mut(&reader)
+            else {
                 continue;
             };
             let state = if now < *lease { *reported } else { StreamState::Silent };
