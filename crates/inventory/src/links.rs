@@ -107,7 +107,7 @@ fn share(cell: &str, heading: &str, notation: Notation) -> Result<f64, &'static 
     Ok(notation.number(digits)? / whole)
 }
 
-fn yes_or_no(cell: &str) -> Result<bool, &'static str> {
+pub fn yes_or_no(cell: &str) -> Result<bool, &'static str> {
     match &*fold(cell) {
         "yes" | "true" | "1" | "x" => Ok(true),
         "no" | "false" | "0" => Ok(false),

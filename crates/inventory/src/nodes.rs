@@ -9,7 +9,7 @@ use rankcast_topology::{
 };
 use serde::de::value::{Error, StrDeserializer};
 
-use crate::{Columns, Listed, Row, Table, fold, notation::Notation, table::names};
+use crate::{Columns, Listed, Row, Table, fold, links::yes_or_no, notation::Notation, table::names};
 
 pub const COLUMNS: Columns = Columns {
     required: &["name", "role"],
@@ -23,13 +23,28 @@ pub const COLUMNS: Columns = Columns {
         "cores",
         "nic_mbit",
         "memory_mb",
+        "addressed_only",
+        "addressed_rate",
+        "addressed_bytes",
         "rate",
         "batch_bytes",
     ],
 };
 
 pub fn notation(table: &Table) -> Notation {
-    Notation::of(table, &["store_mb", "cores", "nic_mbit", "memory_mb", "rate", "batch_bytes"])
+    Notation::of(
+        table,
+        &[
+            "store_mb",
+            "cores",
+            "nic_mbit",
+            "memory_mb",
+            "addressed_rate",
+            "addressed_bytes",
+            "rate",
+            "batch_bytes",
+        ],
+    )
 }
 
 pub fn import<'a>(
@@ -79,6 +94,9 @@ fn update(node: &mut Node, row: Row<'_>, notation: Notation) -> Result<(), FileE
     row.update("cores", whole_number, |cores| node.cores = cores)?;
     row.update("nic_mbit", whole_number, |mbit| node.nic_mbit = mbit)?;
     row.update("memory_mb", whole_number, |mb| node.memory_mb = mb)?;
+    row.update("addressed_only", yes_or_no, |is| node.addressed_only = is.unwrap_or_default())?;
+    row.update("addressed_rate", whole_number, |rate| node.addressed_rate = rate)?;
+    row.update("addressed_bytes", whole_number, |bytes| node.addressed_bytes = bytes)?;
     // Sources and keepers need this column, so a receiver's empty cell says nothing.
     if let Some(cell) = row.filled("stream").filter(|_| node.role == Role::Receiver) {
         node.takes = (fold(cell) != "all").then(|| names(cell));

@@ -209,6 +209,12 @@ fn a_whole_number_may_be_written_as_an_export_does() {
 }
 
 #[test]
+fn a_table_can_make_a_receiver_addressed_only() {
+    let draft = import(&NODES.replace("groups", "Addressed only").replace("west", "yes"), LINKS).unwrap();
+    assert!(draft.nodes.last().unwrap().addressed_only && !draft.nodes[0].addressed_only);
+}
+
+#[test]
 fn a_table_can_declare_a_nodes_machine() {
     let declared = ["cores", "NIC Mbit", "memory_mb"].map(|column| {
         let draft = import(&NODES.replace("groups", column).replace("west", "200"), LINKS).unwrap();

@@ -99,6 +99,9 @@ impl Draft {
             histories.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect();
         topology.extensions.resources = nodes.entries(&self.nodes, NodeId, crate::Resources::compile)?;
         topology.extensions.resources.retain(|_, declared| *declared != crate::Resources::default());
+        let own_rates = nodes.entries(&self.nodes, NodeId, crate::OwnRate::compile)?;
+        topology.extensions.addressed_only =
+            own_rates.into_iter().filter_map(|(node, own)| Some((node, own?))).collect();
         let metered = links.entries(&self.links, LinkId, |link| Ok(link.metered))?;
         topology.extensions.metered = metered.into_iter().filter_map(|(id, is)| is.then_some(id)).collect();
         let is_node = |name: &str| nodes.find(name).is_ok();

@@ -118,6 +118,13 @@ pub struct Node {
     /// The groups that a receiver is in, by which publishers name it among others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub groups: Vec<String>,
+    // On, others' batches cost a receiver's lines next to nothing. Off by default, as its relays must then decode, and a
+    // command that both uplinks lose takes a round trip more. Turn it on for narrow lines. See journal/addressed-only.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub addressed_only: bool,
+    /// See [`crate::OwnRate`].
+    pub addressed_rate: Option<u32>,
+    pub addressed_bytes: Option<u32>,
     // On, plans avoid the node, so that stopping it stalls nobody. Off by default, as its capacity would go
     // unused. Turn it on before removing a relay, or while one is in doubt. See journal/planner.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -267,6 +274,9 @@ impl Node {
             position: None,
             takes: None,
             groups: Vec::new(),
+            addressed_only: false,
+            addressed_rate: None,
+            addressed_bytes: None,
             drained: false,
             store_mb: None,
             history_mb: None,

@@ -80,6 +80,9 @@ pub struct Extensions {
     /// From format 7: the nodes that give `cores`, `nic_mbit` or `memory_mb`.
     #[serde(skip_serializing_if = "is_default")]
     pub resources: BTreeMap<NodeId, crate::Resources>,
+    /// From format 7: the receivers that are `addressed_only`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub addressed_only: BTreeMap<NodeId, crate::OwnRate>,
     /// Who replaces a writer that has failed.
     #[serde(skip_serializing_if = "is_default")]
     pub failover: Failover,

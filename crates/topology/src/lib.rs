@@ -1,5 +1,6 @@
 //! Who is in a mesh: its nodes, links and streams, their keys, and values signed with those keys.
 
+mod addressed_only;
 mod bundling;
 mod cellular;
 mod compile;
@@ -32,6 +33,7 @@ mod tagged;
 pub mod text;
 mod validate;
 
+pub use addressed_only::OwnRate;
 pub use bundling::{BundledFlight, MAX_BUNDLED_BYTES, RECORD_BYTES, flight_gap};
 pub use cellular::{METERED_PERIOD, is_stand_in, stand_in};
 pub use decoding::take_decoded;

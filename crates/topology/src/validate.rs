@@ -76,6 +76,11 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
         Place::Key("format"),
         "`cores`, `nic_mbit` and `memory_mb` need `format = 7`: raise that once every node runs release 0.7.0"
     );
+    require!(
+        topology.format >= Format::Seven || topology.extensions.addressed_only.is_empty(),
+        Place::Key("format"),
+        "`addressed_only` needs `format = 7`: raise that once every node runs release 0.7.0"
+    );
     let readers: usize = topology.extensions.sealing.keys().map(|&id| topology.receivers(id).count()).sum();
     require!(
         readers <= crate::sealing::MAX_READERS,

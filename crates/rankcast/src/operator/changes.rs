@@ -76,6 +76,7 @@ fn settings(topology: &Topology) -> Fields {
 fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
     let takes = node.takes.as_ref().map(|takes| list(takes.iter().map(|&id| topology.stream_name(id))));
     let resources = topology.resources(id);
+    let own = topology.addressed_only(id);
     let declared = |value: Option<u32>| value.map_or("none".into(), |value| value.to_string());
     vec![
         ("role", serde_json::json!(node.role).to_string()),
@@ -84,6 +85,9 @@ fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
         ("position", list(node.position.iter().flatten())),
         ("takes", takes.unwrap_or("all".into())),
         ("groups", list(topology.groups_of(id))),
+        ("addressed_only", own.is_some().to_string()),
+        ("addressed_rate", declared(own.map(|own| own.rate))),
+        ("addressed_bytes", declared(own.map(|own| own.batch_bytes))),
         ("drained", node.drained.to_string()),
         ("history_mb", topology.extensions.histories.get(&id).map_or("default".into(), u32::to_string)),
         ("store_mb", (topology.store_bytes(id) / 1_000_000).to_string()),
