@@ -493,6 +493,7 @@ mod tests {
             generations: Vec::new(),
             lineage: None,
             version: None,
+            counts: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
         let publish = Publish {

@@ -53,6 +53,7 @@ static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
         generations: Vec::new(),
         lineage: None,
         version: None,
+        counts: None,
     };
     Flight::sign_packed(header, packer.finish(), &Sample::key("s"))
 });

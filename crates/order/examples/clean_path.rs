@@ -35,6 +35,7 @@ fn main() {
             generations: vec![info.clone(); FLIGHT],
             lineage: None,
             version: None,
+            counts: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         Flight::verify(header, vec![payload.clone(); FLIGHT])

@@ -30,10 +30,11 @@ pub use counter::{Counter, Counters};
 pub use entropy::Entropy;
 pub use event::{Event, LinkFault, REMIND, State, StreamStatus};
 pub use flight::{
-    AddressProof, Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader,
-    Generation, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS,
-    MAX_PUBLISHER_BYTES, Packed, Packer, Record, RequestTerms, Seal, Seq, SetHash, TEMPORARY_PUBLISHER,
-    batch_hash, era_of, era_start, first_of_era, loaded_gap, request_fingerprint,
+    AddressProof, Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Excerpt, Extent, Flight,
+    FlightHeader, Generation, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES,
+    MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, OwnCounter, OwnCounts, Packed, Packer, Record, RequestTerms,
+    Seal, Seat, Seq, SetHash, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start, first_of_era, loaded_gap,
+    request_fingerprint,
 };
 pub use identity::Identity;
 pub use lineage::{Branch, History, Lineage, branch, conflict, saved_history};

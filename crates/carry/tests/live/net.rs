@@ -408,6 +408,7 @@ impl Net {
             generations: Vec::new(),
             lineage: None,
             version: None,
+            counts: None,
         };
         Flight::sign(header, batches, &Sample::key("s"))
     }

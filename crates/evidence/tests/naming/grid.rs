@@ -169,6 +169,7 @@ impl Grid {
             generations: payloads.iter().map(info).collect(),
             lineage: None,
             version: None,
+            counts: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         let batch = |(index, payload)| Generation::verify(&header, index, payload).unwrap();

@@ -84,6 +84,7 @@ impl Author {
             generations: Vec::new(),
             lineage: None,
             version: None,
+            counts: None,
         };
         let batch = |due: &Due| {
             let (payload, _) = due.make();

@@ -175,6 +175,7 @@ mod tests {
             generations: vec![GenerationInfo { len: 0, hash, content }],
             lineage: None,
             version: None,
+            counts: None,
         };
         let body = Body::Flight(Verified::sign(header, &Sample::key("s")).signed().clone());
         let (at, lineage) = (Position { epoch, index: seq }, Default::default());

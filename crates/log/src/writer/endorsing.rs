@@ -92,6 +92,7 @@ mod tests {
                 generations: vec![GenerationInfo { len: 1, hash, content }],
                 lineage: None,
                 version: None,
+                counts: None,
             };
             let signed = Verified::sign(header, &Sample::key(key)).signed().clone();
             check_old(signed, (5, 10), None, &mesh, StreamId(0)).is_some()

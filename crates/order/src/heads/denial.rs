@@ -10,7 +10,7 @@ use rankcast_topology::{
     Badge, DeploymentId, LinkId, NodeId, Office, Rejected, Role, Signable, Signed, StreamId, Topology,
     Verified,
 };
-use rankcast_wire::{Branch, Budget, Outbox, Seq, Time, Topic};
+use rankcast_wire::{Branch, Budget, History, Outbox, Seq, Time, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::{fetch::ASK_LIFE, message::HeadMessage, routes::Routes};
@@ -50,6 +50,12 @@ pub struct Denial {
     pub end: Seq,
     /// The branch of the log's history up to the question's first, if the keeper knows it.
     pub follows: Option<Branch>,
+    /// That history itself, or 0.
+    pub history: History,
+    /// The history up to `end`, or 0.
+    pub reaches: History,
+    /// The branch of that, if the keeper knows it. It remembers branches for longer.
+    pub reaches_branch: Option<Branch>,
 }
 
 impl Signable for Denial {
@@ -73,7 +79,18 @@ impl Denial {
         // It reaches the receiver's next batch, as more may have expired by the time that it arrives.
         let end = runs.last().map_or(0, |run| run.end + 1).max(question.end).min(next);
         let (deployment, stream, signer) = (routes.mesh.deployment, routes.stream, routes.node);
-        (question.first < end).then_some(Self { deployment, stream, signer, question, runs, end, follows })
+        (question.first < end).then_some(Self {
+            deployment,
+            stream,
+            signer,
+            question,
+            runs,
+            end,
+            follows,
+            history: 0,
+            reaches: 0,
+            reaches_branch: None,
+        })
     }
 
     /// Accepts a denial that one of the stream's keepers signed.

@@ -83,6 +83,7 @@ impl Log {
             generations: Vec::new(),
             lineage: None,
             version: None,
+            counts: None,
         };
         let key = Sample::key(&mesh.node_name(self.writer));
         let flight = if self.bundles {

@@ -54,6 +54,7 @@ impl StandIn {
                 generations: Vec::new(),
                 lineage: None,
                 version: None,
+                counts: None,
             };
             *next += batches.len() as u64;
             for batch in Flight::sign(header, batches.to_vec(), &self.me.key).batches() {

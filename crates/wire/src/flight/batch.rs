@@ -6,8 +6,7 @@ use bytes::Bytes;
 use rankcast_topology::{MessageKey, NodeId, Topology, Verified};
 
 use super::{
-    AddressProof, Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion,
-    batch_hash,
+    AddressProof, Attestation, BatchInfo, FlightHeader, Generation, Seq, attestation::Inclusion, batch_hash,
 };
 use crate::History;
 
@@ -17,7 +16,7 @@ use crate::History;
 #[derive(Clone, Debug)]
 pub struct Batch {
     generation: Generation,
-    /// Present just if the generation is a bundle, or the batch has been opened.
+    /// Present just if the generation is a whole bundle, or the batch has been opened.
     member: Option<Arc<Member>>,
 }
 
@@ -68,10 +67,10 @@ impl Batch {
 
     /// What its publisher said of it.
     pub fn info(&self) -> &BatchInfo {
-        match (&self.member, &self.generation.info().content) {
+        match (&self.member, self.generation.contents()) {
             (Some(member), _) => &member.info,
-            (None, Content::Batch(info)) => info,
-            (None, Content::Bundle { .. }) => unreachable!("a bundle's batches are made with their entries"),
+            (None, Ok(info)) => info,
+            (None, Err(_)) => unreachable!("a bundle's batches are made with their entries"),
         }
     }
 
@@ -113,13 +112,7 @@ impl Batch {
         }
     }
 
-    fn inclusion(&self) -> Option<Inclusion> {
-        let is_bundled = matches!(self.generation.info().content, Content::Bundle { .. });
-        self.member.as_ref().filter(|_| is_bundled).map(|member| Inclusion {
-            generation: self.generation.index() as u8,
-            place: member.place,
-            info: member.info.clone(),
-            path: self.generation.path(member.place),
-        })
+    pub(super) fn inclusion(&self) -> Option<Inclusion> {
+        self.generation.inclusion(self.member.as_ref().map_or(0, |member| member.place), self.info())
     }
 }

@@ -6,25 +6,33 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Hash, Verified};
+use rankcast_topology::Verified;
 
 use super::{
-    Addressees, Batch, Content, FlightHeader, GenerationInfo, Record, Seq,
-    attestation::{Tree, leaf},
+    Addressees, Batch, BatchInfo, Content, Excerpt, FlightHeader, GenerationInfo, Record, Seq,
+    attestation::{Inclusion, Tree, leaf},
     batch::Member,
     batch_hash,
 };
 use crate::History;
 
-/// Bytes that match their entry in a signed header: one batch, or a bundle of small ones. Clones are cheap.
+/// Bytes that match their entry in a signed header: one batch, a bundle of small ones, or one batch out of a
+/// bundle. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Generation {
     header: Verified<FlightHeader>,
     index: usize,
     first: Seq,
     payload: Bytes,
-    /// For a bundle. It is built when a subscriber first asks for an attestation.
-    tree: Option<Arc<OnceLock<Tree>>>,
+    form: Form,
+}
+
+#[derive(Clone, Debug)]
+enum Form {
+    Batch,
+    /// Its tree is built when a path is first asked for.
+    Bundle(Arc<OnceLock<Tree>>),
+    Excerpt(Arc<Inclusion>),
 }
 
 impl Generation {
@@ -40,8 +48,44 @@ impl Generation {
     }
 
     pub(super) fn verified(header: &Verified<FlightHeader>, index: usize, payload: Bytes) -> Self {
-        let tree = matches!(header.generations[index].content, Content::Bundle { .. }).then(Arc::default);
-        Self { header: header.clone(), index, first: header.seqs_of(index as u8).start, payload, tree }
+        let form = match header.generations[index].content {
+            Content::Batch(_) => Form::Batch,
+            Content::Bundle { .. } => Form::Bundle(Arc::default()),
+        };
+        Self { header: header.clone(), index, first: header.seqs_of(index as u8).start, payload, form }
+    }
+
+    /// Accepts one batch out of one of the header's bundles. The result has just that batch's number.
+    pub fn verify_excerpt(header: &Verified<FlightHeader>, excerpt: Excerpt) -> Option<Self> {
+        let (inclusion, payload) = excerpt.check(header)?;
+        let (index, place) = (inclusion.generation, Seq::from(inclusion.place));
+        let (first, form) = (header.seqs_of(index).start + place, Form::Excerpt(Arc::new(inclusion)));
+        Some(Self { header: header.clone(), index: index.into(), first, payload, form })
+    }
+
+    /// The batch with this number by itself, if it holds that and is a bundle.
+    pub fn excerpt(&self, seq: Seq) -> Option<Excerpt> {
+        let batch = self.batch(seq)?;
+        Some(Excerpt {
+            inclusion: batch.inclusion()?,
+            seal: batch.info().seal,
+            payload: batch.payload().clone(),
+        })
+    }
+
+    /// Whether it is one batch out of a bundle. Its [entry](Self::info) is then the bundle's, and its
+    /// [bytes](Self::payload) are the batch's.
+    pub fn is_excerpt(&self) -> bool {
+        matches!(self.form, Form::Excerpt(_))
+    }
+
+    /// Its batch's entry, or else how many records its bytes hold.
+    pub(super) fn contents(&self) -> Result<&BatchInfo, u16> {
+        match (&self.form, &self.info().content) {
+            (Form::Excerpt(inclusion), _) => Ok(&inclusion.info),
+            (_, Content::Batch(info)) => Ok(info),
+            (_, &Content::Bundle { count, .. }) => Err(count),
+        }
     }
 
     /// The header that vouches for it.
@@ -61,7 +105,7 @@ impl Generation {
 
     /// Its batches' numbers.
     pub fn seqs(&self) -> Range<Seq> {
-        self.first..self.first + self.info().batches()
+        self.first..self.first + self.contents().map_or_else(Seq::from, |_| 1)
     }
 
     /// The history of a subscriber that has taken any of its batches.
@@ -71,7 +115,11 @@ impl Generation {
 
     /// The history of a subscriber that has taken the batch before them.
     pub fn follows(&self) -> History {
-        if self.index == 0 { self.header.lineage.unwrap_or_default().before } else { self.history() }
+        if self.first == self.header.first {
+            self.header.lineage.unwrap_or_default().before
+        } else {
+            self.history()
+        }
     }
 
     /// Its entry in the header.
@@ -87,7 +135,7 @@ impl Generation {
     /// The batch with this number, if it holds that.
     pub fn batch(&self, seq: Seq) -> Option<Batch> {
         let place = self.seqs().contains(&seq).then(|| (seq - self.first) as u16)?;
-        let Content::Bundle { count, .. } = self.info().content else {
+        let Err(count) = self.contents() else {
             return Some(Batch::new(self.clone(), None));
         };
         let record = Record::read(&self.payload, count, place)?;
@@ -108,9 +156,9 @@ impl Generation {
     /// The numbers and addressees of those of its batches that are not for everyone.
     pub fn addressed(&self) -> Vec<(Seq, Addressees)> {
         let is_addressed = |(_, to): &(Seq, Addressees)| !to.is_everyone();
-        match &self.info().content {
-            Content::Batch(info) => Vec::from_iter(Some((self.first, info.to.clone())).filter(is_addressed)),
-            &Content::Bundle { count, .. } => self
+        match self.contents() {
+            Ok(info) => Vec::from_iter(Some((self.first, info.to.clone())).filter(is_addressed)),
+            Err(count) => self
                 .seqs()
                 .zip(Record::all(&self.payload, count).map(|it| it.addressees()))
                 .filter(is_addressed)
@@ -120,14 +168,25 @@ impl Generation {
 
     /// The most memory that its batches' attestations add to it.
     pub fn tree_bytes(&self) -> usize {
-        self.tree.as_ref().map_or(0, |_| Tree::bytes(self.info().batches() as usize))
+        match &self.form {
+            Form::Batch => 0,
+            Form::Bundle(_) => Tree::bytes(self.info().batches() as usize),
+            Form::Excerpt(it) => {
+                size_of::<Inclusion>() + size_of_val(&it.path[..]) + it.info.to.bytes().len()
+            }
+        }
     }
 
-    /// The siblings on the way from a bundled batch to the root.
-    pub(super) fn path(&self, place: u16) -> Vec<Hash> {
+    /// The way from one of its batches to the root, if that is in a bundle.
+    pub(super) fn inclusion(&self, place: u16, info: &BatchInfo) -> Option<Inclusion> {
         let leaves = self.clone().batches().map(|batch| leaf(batch.info(), batch_hash(batch.payload())));
-        self.tree
-            .as_ref()
-            .map_or(Vec::new(), |tree| tree.get_or_init(|| Tree::new(leaves.collect())).path(place))
+        match &self.form {
+            Form::Batch => None,
+            Form::Bundle(tree) => {
+                let path = tree.get_or_init(|| Tree::new(leaves.collect())).path(place);
+                Some(Inclusion { generation: self.index as u8, place, info: info.clone(), path })
+            }
+            Form::Excerpt(inclusion) => Some(Inclusion::clone(inclusion)),
+        }
     }
 }

@@ -8,7 +8,9 @@ use rankcast_topology::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Addressees, Epoch, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Seal, Seq, layout::Layout};
+use super::{
+    Addressees, Epoch, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, OwnCounts, Seal, Seq, layout::Layout,
+};
 use crate::{Lineage, MAX_BATCH_BYTES, Time};
 
 /// What a source signs for consecutive batches.
@@ -39,6 +41,8 @@ pub struct FlightHeader {
     pub lineage: Option<Lineage>,
     /// The source's topology version, which tells the history whom these batches were for. Earlier releases may leave it out.
     pub version: Option<u64>,
+    /// From topology format 7: for the `addressed_only` receivers that these batches are for, up to the last of them.
+    pub counts: Option<OwnCounts>,
 }
 
 impl Signable for FlightHeader {

@@ -4,7 +4,7 @@
 use rankcast_topology::{Code, DeploymentId, Hash, KeyId, NodeId, StreamId, Tag, Tail};
 use serde::{Deserialize, Serialize};
 
-use super::{Addressees, BatchInfo, Content, Epoch, FlightHeader, GenerationInfo, Seal, Seq};
+use super::{Addressees, BatchInfo, Content, Epoch, FlightHeader, GenerationInfo, OwnCounts, Seal, Seq};
 use crate::{Lineage, Time, api::Fingerprint};
 
 #[derive(Serialize, Deserialize)]
@@ -42,13 +42,16 @@ struct More {
     seals: Vec<(usize, KeyId, Fingerprint, Tag)>,
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    counts: Option<OwnCounts>,
 }
 
 impl From<FlightHeader> for Layout {
     fn from(header: FlightHeader) -> Self {
         let FlightHeader { deployment, stream, signer, epoch, plan, code, accepted, wall, first, .. } =
             header;
-        let (mut entries, mut more) = (Vec::new(), More { version: header.version, ..More::default() });
+        let (mut entries, mut more) =
+            (Vec::new(), More { version: header.version, counts: header.counts, ..More::default() });
         for (at, GenerationInfo { len, hash, content }) in header.generations.into_iter().enumerate() {
             let BatchInfo { publisher, request, valid_for_ms, to, seal } = match content {
                 Content::Batch(info) => info,
@@ -110,6 +113,7 @@ impl TryFrom<Layout> for FlightHeader {
             generations,
             lineage,
             version: more.version,
+            counts: more.counts,
         })
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rankcast_topology::{Hash, KeyId, StreamKey, StreamKeys, Tag};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Content, Generation, Hashed, Record, Seq, batch_hash};
+use super::{Batch, Generation, Hashed, Record, Seq, batch_hash};
 use crate::{
     api::{Fingerprint, fingerprint},
     encode,
@@ -65,11 +65,9 @@ impl Generation {
     /// The keys that its batches need beyond these.
     pub fn lacking_keys(&self, keys: &StreamKeys) -> BTreeSet<KeyId> {
         let lacking = |seal: Option<Seal>| Some(seal?.key).filter(|&key| !keys.has(key));
-        match &self.info().content {
-            Content::Batch(info) => lacking(info.seal).into_iter().collect(),
-            &Content::Bundle { count, .. } => {
-                Record::all(self.payload(), count).filter_map(|it| lacking(it.seal)).collect()
-            }
+        match self.contents() {
+            Ok(info) => lacking(info.seal).into_iter().collect(),
+            Err(count) => Record::all(self.payload(), count).filter_map(|it| lacking(it.seal)).collect(),
         }
     }
 }

@@ -32,6 +32,7 @@ fn header() -> FlightHeader {
         generations: Vec::new(),
         lineage: Some(Lineage { before: 1, after: 2 }),
         version: None,
+        counts: None,
     }
 }
 
@@ -92,6 +93,29 @@ fn an_attestation_vouches_for_no_other_bytes_number_or_addressees() {
             assert_eq!(vouches(batch.payload(), &|proof| proof.place = place), batch.index() == place.into());
         }
     }
+}
+
+#[test]
+fn an_excerpt_gives_its_batch_as_the_bundle_does_and_no_changed_one_passes() {
+    let (_, flight) = pack([100; 7]);
+    let (header, bundle) = (flight.header(), flight.generations().next().unwrap());
+    let read = |bytes: &[u8]| Generation::verify_excerpt(header, crate::decode(bytes)?);
+    let facts = |it: Batch| {
+        (it.seq(), it.info().clone(), it.payload().clone(), it.follows(), it.history(), it.attestation())
+    };
+    for batch in flight.batches() {
+        let bytes = crate::encode(&bundle.excerpt(batch.seq()).unwrap());
+        let alone = read(&bytes).unwrap();
+        assert_eq!(alone.seqs(), batch.seq()..batch.seq() + 1);
+        assert_eq!(alone.addressed().len(), usize::from(!batch.info().to.is_everyone()));
+        assert!(alone.batches().map(facts).eq([facts(batch)]));
+        for at in 0..bytes.len() {
+            let mut changed = bytes.to_vec();
+            changed[at] ^= 1;
+            assert!(read(&changed).is_none(), "byte {at}");
+        }
+    }
+    assert!(pack([100]).1.generations().all(|lone| lone.excerpt(lone.seq()).is_none()));
 }
 
 #[test]
