@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their numbers, what failed, and why we chose as we did. Its figures are of the build that it names. [The manual](../docs) describes today's product, and [the bugs](bugs/README.md) have an index of their own. [Unfinished work](unfinished.md) lists what waits in the history.
+Each entry records one decision: the problem, the options with their numbers, what failed, and why we chose as we did. Its figures are of the build that it names. A section headed "The design in 0.5.0" records how that release worked, and says where to find today's rules. [The manual](../docs) describes today's product, and [the bugs](bugs/README.md) have an index of their own. [Unfinished work](unfinished.md) lists what waits in the history.
 
 ## The code and the live path
 

@@ -47,7 +47,9 @@ and with all four keys of the site replaced and revoked. None is lost as those r
 - A side that has revoked the other's operator believes nothing of it, as it looks just like a thief's.
 - Receipts, and `verify` with the far side's topology, wait for the merge.
 
-## As built: forks and merges
+## The design in 0.5.0: forks and merges
+
+For today's rules, see [forks](../docs/topology.md#forks).
 
 Operators who sign from different files make a fork. `apply` refuses to go over a version that its own was not made from.
 

@@ -15,7 +15,9 @@ linear one spreads batches over the fullest link (38e971e). The longest wait in 
 
 [Lending](lending.md) has since changed the limits below.
 
-## As built: what a source answers and admits
+## The design in 0.5.0: what a source answers and admits
+
+For today's rules, see [publishing](../docs/api.md#publishing) and [overload](../docs/planning.md#overload).
 
 A publisher has an id and numbers its requests 1, 2, 3. See [the API](../docs/api.md).
 

@@ -57,7 +57,9 @@ only batches made within 25 ms of each other.
 Nodes were built with rustix's libc backend, and a preloaded `clock_gettime` took the length of a `SIGSTOP` off their clocks. With stops of
 1 s and 5 s at each end, a quick and a slow Python reader got no age that was too low, and 2 s later none was over 20 ms too high.
 
-## As built: the age of `publish`'s input
+## The design in 0.5.0: the age of `publish`'s input
+
+For today's rules, see [`publish`](../docs/cli.md#publish).
 
 A batch's age runs from the start of the command if it comes from a file, and from when it was written if it comes from a pipe, even one that waits its turn.
 What an input already holds at the start has no time of its own. It counts, by the wall clock, from when an unnamed pipe was made, a terminal opened or a named pipe last written, and in a socket from the start.

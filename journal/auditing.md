@@ -61,7 +61,9 @@ A relay cannot afford a signature check for every statement of a trail, so it ch
 one slot. Dropping the later of two conflicting trails would let a forger suppress honest input by being first. Instead the
 forgery and all that rests on it become void, whichever came first, and the relay gets a proof against whoever signed for it.
 
-## As built: statements, audits and inquiries
+## The design in 0.5.0: statements, audits and inquiries
+
+For today's rules, see [naming](../docs/naming.md#how-it-works), and [`evidence/src`](../crates/evidence/src).
 
 **Statements.** Each stage signs one statement for each emission: the flight header's hash, the stage, and the hashes of
 the parents' statements. For each generation it adds a bitmap of the packets used from each feed, and a Merkle root over the

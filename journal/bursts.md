@@ -67,7 +67,9 @@ six seeds that had failed. Twice is what a receiver whose own feed is off needs 
 It is no full cure: two meshes with round trips of 1.7 s, each run with seven seeds, broke the rule in 11 runs before and in 4 after,
 with the rule's new wait for capacity that comes back.
 
-## As built: spares or top-ups
+## The design in 0.5.0: spares or top-ups
+
+For today's rules, see [planning](../docs/planning.md#spares-or-top-ups).
 
 Spares cost no time. [Top-ups](../docs/sending.md) cost a link's round trip when something is lost, and far fewer bytes. A link can have them
 from `format` 3, if it loses a third at most, and its delay is under about 160 ms.
@@ -82,7 +84,9 @@ On a capped link, catching up goes before spares for bursts. They get only what 
 the spares for independent loss stay. A batch that then falls short is repaired, and holds up those behind it for a round trip. `rankcast plan` lists such links.
 It reports the receivers behind one as unserved only if all the spares would not have fitted even with no room left.
 
-## As built: top-ups
+## The design in 0.5.0: top-ups
+
+For today's rules, see [sending](../docs/sending.md#top-ups), and [`carry/src/top_up`](../crates/carry/src/top_up).
 
 Where [the plan](../docs/planning.md) says so, a feed has one spare and no parity. The child tells its parent which frames of a
 parcel came, and the parent sends the others again, the manifest's included. They are the same frames, so they lie under the root that it signed.

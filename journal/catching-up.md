@@ -69,7 +69,9 @@ and without timing their spread: 4 s again. Frames alone would need a congestion
 - A receiver whose store is shorter than its lag, behind relays that hold half of each batch on full trunks, is still not current again if its own links are narrow too. `rankcast plan` warns of it. See [what relays keep](what-relays-keep.md).
 - A repair for a current receiver can wait behind a neighbour's backlog on a shared, full link, for up to 3 s.
 
-## As built: leaving and rejoining the feed
+## The design in 0.5.0: leaving and rejoining the feed
+
+[The new feeds](flow-feeds.md) replaced much of this in 0.7.0. For today's rules, see [catching up](../docs/delivery.md#catching-up).
 
 A receiver that has lacked a quarter of a second of the stream for as long again, beyond a round trip's worth, tells its uplinks that it is behind. So does a relay whose children all have.
 It is current again when it lacks only what is in flight. On links with room for both repair and the feed, that and the round trip's worth are up to four times as much, since each hop waits for what it lost.

@@ -40,7 +40,9 @@ The second waits 12 simulated seconds for nine receivers that have no way left. 
 | What was left was flat, and 100 s of one core reached only the first plan. | 64 shards run in windows of the least link delay. Below 2,000 nodes there is one, as before. |
 | `topology sign` searched a dozen flows for each receiver and stream: 7.2 s, and 12.7 s for a second version. | Dominator trees, wherever wide paths and all paths agree: 1.8 and 4.9 s of processor time. A search by name for each node then went, and the two versions got a thread each: 1.1 to 1.2 s, and 1.6 to 1.7 s, in three runs each. |
 
-## As built: how a version spreads
+## The design in 0.5.0: how a version spreads
+
+For today's rules, see [the topology](../docs/topology.md#how-a-version-spreads).
 
 A node accepts a higher version that an operator of its own version signed, saves it, and offers it to its
 neighbours. So an old version cannot be replayed, and a node that was away catches up from any neighbour. A neighbour that holds the version before is sent
@@ -51,7 +53,9 @@ A version that changes a node's links reaches it by its [former ones](../docs/no
 A source that a version removes or gives a new key can bring no link up, so the version may never reach it. Each version therefore carries an operator's *dismissal* of the latest 64 such keys.
 Any node answers a caller from that source's address with it, and the source then takes no batch until it has the version. One that can reach nobody [stops later](../docs/log.md).
 
-## As built: what a node does with a version
+## The design in 0.5.0: what a node does with a version
+
+For today's rules, see [the topology](../docs/topology.md#how-a-version-spreads).
 
 Links and streams that a version leaves alone are not disturbed.
 
@@ -66,7 +70,9 @@ Links and streams that a version leaves alone are not disturbed.
 
 A disk that hangs holds up neither a version nor a key that can be read. The node raises `topology_not_saved` after 2 s, and takes up its next key when that comes.
 
-## As built: former links
+## The design in 0.5.0: former links
+
+For today's rules, see [the topology](../docs/topology.md#how-a-version-spreads), and [`driver/src/links`](../crates/driver/src/links).
 
 A neighbour that lacks a version knows only the links of its own. So a former link stays open, across restarts, until another link between its ends is up. Where the
 version has none, it stays until both hold that version and the node has some link up. So a mistaken address can be corrected by the next version. It carries only versions, and accepts only the key that the newest lists. One with the addresses of its successor is part

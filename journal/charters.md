@@ -71,7 +71,9 @@ The second form of a quorum needs every seat. With four of five back it would st
 - **Carrying requests over a new claim** was considered, and dropped. A client's call is bound to an epoch, so it must offer them again anyway.
 - **Seating a keeper only once it is level with the writer** would never seat one behind a narrow link. It chases the commit mark in rounds instead, and is seated after a round of under 1 s, or after four.
 
-## As built: claims
+## The design in 0.5.0: claims
+
+For today's rules, see [failover](../docs/log.md#failover).
 
 A source that starts claims a new epoch at a quorum, which fences every earlier writer. It continues the best log
 among them, and commits the epoch's opening before it signs anything. If the others cannot copy that log, it first tries a quorum without its keeper.
@@ -85,7 +87,9 @@ In each epoch it takes no request until most keepers have told it the [stream cl
 - Of two running copies of one source, the later to start wins. The other waits until keepers have not heard the winner for 1 s.
 - A writer takes no batch once neither it nor its keepers have reached a relay for `keep_s`, or `retention_s` if that is longer. Nobody could get it, and the source may have been replaced unawares.
 
-## As built: orders
+## The design in 0.5.0: orders
+
+For today's rules, see [restarting the log](../docs/log.md#restarting-the-log).
 
 `rankcast log restart STREAM` signs an *order*: the next `era`, the source that is to write, and the runs of the keepers that are up, with any disks. The era opens only with every one of those runs, so an order is never missed or carried out twice.
 If one of them restarts or stands still first, the order is void and even a healthy stream halts: give another. Change no keeper's key until it has opened. The command also applies any edits to `topology.toml`, which may replace any number of the stream's keepers.

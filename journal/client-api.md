@@ -56,7 +56,9 @@ In a stream, small batches stop at 20,000 to 30,000 a second whatever the interf
 
 `rankcast publish` took 48 KB batches from a pipe at a third of the Rust client's rate. Widening the pipe took it from 32,600 and 32,400 to 57,000 and 41,700.
 
-## As built: a subscriber's corner cases
+## The design in 0.5.0: a subscriber's corner cases
+
+For today's rules, see [subscribing](../docs/api.md#subscribing).
 
 - **Age** includes any wait in buffers, up to the moment that the client returns the batch. It rests on [unslewed clocks](../docs/delivery.md).
   A client's and its node's must drift apart by less than 200 parts in a million. If either is found to have stood still, the subscriber reports `silent`,

@@ -91,7 +91,9 @@ I had thought that starting every write first made the later syncs free. But eac
 
 Keepalive began after 30 s, and then took the kernel's nine probes of 75 s. With data in flight it does not run at all. `TCP_USER_TIMEOUT` of 30 s covers both. It also drops a client that is paused for that long with a full buffer, which then resumes.
 
-## As built: how each output acknowledges
+## The design in 0.5.0: how each output acknowledges
+
+[Pipes and sockets have since been refused](positions-and-now.md). For today's rules, see [acknowledgements](../docs/cli.md#acknowledgements).
 
 Ctrl-C, SIGTERM or a bad batch repeats nothing that was acknowledged. A crash repeats the batch in hand, and up to 0.2 s before it.
 

@@ -89,7 +89,9 @@ The feed still stays on until 4 s of batches are missing, which leaves repairs 2
 - **Limiting the send buffer by the loss** did not stop the fourth cause. quinn counts pieces, not gaps, and keeps packets apart while it holds under 1.4 MB.
 - **The tests varied** because quinn drew its own seed, which picks the packet numbers that it skips. The driver now passes one in.
 
-## As built
+## The design in 0.5.0
+
+For today's rules, see [`link/src/messages`](../crates/link/src/messages).
 
 The receiving end sorts QUIC's packets. It waits at each gap for as long as late packets have needed, and not at all
 on a path that keeps order. The limit is the declared round trip or twice the measured one, whichever is longer, and from 100 ms to 4 s. Up to 3% that are later still are sent again instead. No session ends over reordering, repeats or random loss.

@@ -81,7 +81,9 @@ Each receiver's search walked the whole path to the source. It now starts from t
 are worked out once for each topology. With the trunks alone, a plan for 1,600 relays and 9,000 receivers took 88 to 115 ms on a
 loaded host, a fifth of it for dormant feeds. The profile is flat. The target of 30 ms probably needs a plan that is patched, not made anew.
 
-## As built, with each fault's slowest batch
+## The design in 0.5.0, with each fault's slowest batch
+
+For today's rules, see [dormant feeds](../docs/planning.md#dormant-feeds).
 
 From [format](../docs/topology.md) 5, a plan holds a way round any one relay or link that dies, slows down or withholds. So no batch
 waits for a link to be found down, or for a new plan.

@@ -146,7 +146,9 @@ The spare had its seat within 30 s in all nine runs. Its other aim, that no ackn
 
 In the worst run a delivery took 5.3 s, which we did not trace. We had no machine with a disk for each keeper.
 
-## As built: invitations and waits
+## The design in 0.5.0: invitations and waits
+
+For today's rules, see [failover](../docs/log.md#failover).
 
 With `failover = "auto"`, the writer sends each keeper a keep-alive every 50 ms. A keeper that has heard nothing from it for 150 ms and a round trip *invites* the standbys that it hears, and until then refuses their own claims.
 A standby claims once a quorum invites it, so no pattern of cuts makes two sources duel. Nobody fails back. Each takeover is an event, and `status` and the console show who writes.

@@ -33,7 +33,9 @@ A relay passes on only a heartbeat with a higher serial than it holds from that 
 Signers keep no serial on disk. They start from the wall clock, and if that has stepped back, their neighbours hand
 them their own last heartbeat and they go on from there. The crate's tests run with wall clocks that stand still.
 
-## As built: fresh heads
+## The design in 0.5.0: fresh heads
+
+For today's rules, see [subscriptions](../docs/delivery.md#subscriptions), and [`order/src/heads`](../crates/order/src/heads).
 
 A **fresh head** is signed for a nonce of the receiver's, after a [quorum](../docs/log.md) of the keepers have said how far
 their logs reach. So a relay cannot replay one, and a stale keeper or a fenced source cannot give a wrong one.

@@ -35,7 +35,9 @@ The manual allowed twice the batches' own bytes. `full.rs` in the log's simulati
 The report was of 144 B for a batch of 32 B, which holds for full flights. A lone batch also pays for a header, a signature and two or three states, about 700 B in all.
 The table of publishers in each checkpoint was a surprise, and has a term of its own.
 
-## As built
+## The design in 0.5.0
+
+For today's rules, see [expiry](../docs/log.md#expiry-and-disk-use).
 
 When a majority of disks are full, nothing is acknowledged until the oldest batches expire. A source cannot become the writer then, so a keeper that cannot
 write, and that no majority can do without, goes on counting the ages itself, while it hears such a majority. So the stream goes on about `retention_s` after its oldest batch,

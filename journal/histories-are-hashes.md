@@ -63,7 +63,9 @@ Any expiry notice counted as the receiver's loss, so one `subscribe --from` an o
 Counting only what expires while a subscription waits would hide the worst case: a receiver that was down for longer than the log keeps. So a batch counts if it was not known to have expired when the subscription was made,
 or if the position has a history and this run of the receiver never had the batch. That still counts a replay from an old saved position at a receiver that has restarted since. Nothing there tells it from a subscriber that was away.
 
-## As built: positions without a history
+## The design in 0.5.0: positions without a history
+
+For today's rules, see [positions](../docs/delivery.md#positions).
 
 A position has no history if it is a bare number, or was saved after a gap or at `oldest` before any batch. Heads list the last 2,048 restarts that have not expired, and a subscriber waits at an earlier one until it has.
 

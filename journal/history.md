@@ -35,7 +35,9 @@ The new traffic moved a seeded test of withholding, which then failed in 3 of 12
 
 A receiver's times are in memory until it is asked, which by arithmetic takes 0.3 s on a small mesh, and 11 s when all six streams of the whole grid are busy. They carry no history, so after a fork of the log a time may be of the other batch.
 
-## As built: gathering
+## The design in 0.5.0: gathering
+
+For today's rules, see [the batch history](../docs/history.md#how-a-monitor-learns).
 
 The monitor asks, by routes of its own choice, under a key that it shares with each node. So a relay can change nothing, and one that drops questions is gone round.
 It hears of a batch within a second, and from 900 receivers within 2 s for each busy stream. It takes at most 5% of a capped link for each node that it asks, and yields to all other traffic.

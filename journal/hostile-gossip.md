@@ -19,7 +19,9 @@ that was remembered and then died. Remembering numbers ends loops anyway.
 Holding a withdrawn complaint at the source, as honest nodes do for a flapping link, was considered and not built. It would keep plans off a link that
 has truly mended. So a liar can still cause a plan at the calm pace, and cannot use up the reserve that breakages draw on.
 
-## As built: how words reach a monitor, and what it keeps
+## The design in 0.5.0: how words reach a monitor, and what it keeps
+
+For today's rules, see [monitoring](../docs/monitoring.md), and [`protocol/src/mesh`](../crates/protocol/src/mesh).
 
 Every 2 s, each node signs its counters, standing and recent events, and sends them toward each monitor, by its links
 in turn. The first relay sends a copy by the way that shares the fewest relays with the shortest, in turn with a third way if there is one. So it takes three relays to hide a node that has three separate ways.

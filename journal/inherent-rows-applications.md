@@ -83,7 +83,7 @@ What matters is then that no repeat goes unmarked. On real processes, 400 comman
 **A gap for batches that were all for others.** The argument was that keeping headers longer only moves the line. But a subscriber needs one number, and no headers: the last expired batch that was for its receiver.
 
 The log could keep that number for each badge, and one for batches to everyone, and sign the two with its notice of expiry. If both are below the subscriber's position, the whole stretch was for others, and is `passed`. Otherwise it has truly missed a batch. A gap would then come exactly when something was missed, though its range would still include others' numbers.
-An [earlier note](bugs/addresses-gap-for-anothers-batches.md) set this aside as it clears no gap that holds a batch for everyone. Such a gap is true.
+An [earlier note](bugs/addresses-gap-for-anothers-expired-batch.md) set this aside as it clears no gap that holds a batch for everyone. Such a gap is true.
 
 The state is 16 bytes a receiver, for good. It would have to go into keepers' checkpoints, survive their catching up and a restart of the log, and reach each receiver in a signed message of a new format. That is too much for an alarm that errs on the safe side, so it was left to try. [What was built](denials.md) differs, as the ledger is summed long before a batch expires.
 

@@ -68,7 +68,9 @@ Eight random faults in each of 60 seeds, in the log's simulation, left every une
 That still grows with the batches, since they must be copied, mended and summed. Dropping their receipts would need a ledger that runs ahead of the base, and an order may cut the log behind that.
 With `keep_s` there is no longer a reason for a long `retention_s`, so format 5 refuses one above 45 s whose product with `rate` is over 2,000,000.
 
-## As built: archives and the count of ages
+## The design in 0.5.0: archives and the count of ages
+
+Since 0.6.0, keepers do copy and mend archives. For today's rules, see [expiry](../docs/log.md#expiry-and-disk-use).
 
 A batch is *due* `retention_s` after it was first acknowledged. A retry, or a question about the outcome, that is answered within that time puts that off, for the batch and all after it, until 30 s later.
 It *expires* when it is due and either the stream's `keep_s` has passed or no keeper has room for it. Keepers serve an expired batch for 3 s more, unless they restart.

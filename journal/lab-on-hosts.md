@@ -17,7 +17,9 @@ These choices were made by argument. No rival was built, so there are no figures
 **Tried** with six hosts as network namespaces on a bridge, 149 processes, on cores that were several times oversubscribed. The bound on the clocks was 0.36 ms, and bare UDP along the longest path
 took 1.9 ms at the median and 29 at worst. The mesh itself [collapsed](past-the-limit.md), and the merged verdict said so. `tests/hosts/test_lab.py` runs two such hosts.
 
-## As built
+## The design in 0.5.0
+
+For today's rules, see [the lab](../docs/lab.md#several-hosts).
 
 - **Start.** Hosts wait up to three minutes for each other, on ports from `--port` up. All end `--drain` seconds after the last fault or batch.
 - **Time** is the first host's. The others measure their offsets 20 times a second, and `clock_error_ms` bounds what that leaves in a latency.

@@ -25,7 +25,9 @@ fetches them once for all below it. Sending them again would put 500 coded batch
 for the sake of one branch. It was left out on that reasoning, and the stall after a relay's death is measured
 without it in [Planning](../docs/planning.md).
 
-## As built: reports, and when a source plans again
+## The design in 0.5.0: reports, and when a source plans again
+
+For today's rules, see [bad links](../docs/monitoring.md#bad-links) and [planning](../docs/planning.md#what-a-plan-does).
 
 Each node signs numbered reports on its own inbound links, so a liar can take out only those. A report accuses
 neither end. Reports flood among relays, sources and monitors, at most 40 a second for each node. Each
@@ -49,7 +51,9 @@ while complaints keep coming. Beyond eight faults in 3 s that share no node, eac
 word hurries eight plans in a row, and then one every 20 s; beyond that it counts as any other change. A link or
 relay is avoided only where another path exists.
 
-## As built: withholding
+## The design in 0.5.0: withholding
+
+For today's rules, see [bad links](../docs/monitoring.md#bad-links).
 
 A relay that is charged with withholding is excused if it signs that it was starved, and reports the input that failed it: as `withholding`,
 `down` or `false_packets`. So the blame moves up to the link where the shortage began. A source counts only inputs that its plans have used in the last 15 s, and

@@ -100,7 +100,9 @@ QUIC takes repeated loss of full datagrams for a black hole, and falls back to 1
 Setting `min_mtu` to the declared size looked like the fix, and is wrong. On a path that really is narrower, the fallback is how the topology that corrects the MTU gets across.
 So discovery is on, up to the declared size. It sends nothing while it is there, and searches once a minute while it is not. The first try changed nothing, as the endpoint had its own switch for it.
 
-## As built: sessions
+## The design in 0.5.0: sessions
+
+For today's rules, see [links](../docs/links.md), and [`link/src/messages`](../crates/link/src/messages).
 
 The end with the lower node id dials. The handshake is TLS 1.3 with X25519 and raw Ed25519 keys, and each end accepts only
 the key that its own topology lists for the other. The ALPN is `rankcast/VERSION/DEPLOYMENT/LINK`. A build offers every wire
@@ -114,7 +116,9 @@ Each end names the key that it expects. A node answers with `node.key`, `node.ke
 so two neighbours on either side of a key rotation can still pass the new topology on. If a source answers with a key that it does not sign with,
 the session carries only topologies, since the one that it does sign with may have been revoked.
 
-## As built: the seal, loss and damage
+## The design in 0.5.0: the seal, loss and damage
+
+For today's rules, see [the seal](../docs/links.md#the-seal).
 
 Frames and pulses are `slot (2 B) | low 32 bits of the number | ciphertext | tag (16 B)`: 22 B over the frame.
 
@@ -134,7 +138,9 @@ Frames and pulses are `slot (2 B) | low 32 bits of the number | ciphertext | tag
 - A socket has one count for overflows and bad checksums, and the node tells them apart by `/proc/net/snmp`. While other UDP sockets in
   its network namespace overflow, as many of its bad checksums pass for overflows.
 
-## As built: messages and their window
+## The design in 0.5.0: messages and their window
+
+[One rate for each link](flow-link-rate.md) replaced much of this in 0.7.0. For today's rules, see [the rate](../docs/links.md#the-rate).
 
 Each lane and topic has its own QUIC stream. The topics, most urgent first, are plan, head, feed, log, gossip, evidence and repair.
 Messages are dropped while a link is down or its queue is full, and counted as `messages_dropped`.
@@ -172,7 +178,9 @@ A feed that drowns its link would keep out the heartbeats by which receivers [fi
 Nothing else slows frames on such a bottleneck. Give a capacity to any link that may be narrower than its planned traffic, or that
 queues for less than 2 ms, as a policer does. Messages cannot see so short a queue, and can cost it a third of its frames.
 
-## As built: pacing
+## The design in 0.5.0: pacing
+
+[One rate for each link](flow-link-rate.md) replaced much of this in 0.7.0. For today's rules, see [priorities](../docs/links.md#priorities).
 
 A capped link sends at most its capacity, IP headers included, in bursts of up to 4.5 ms, or 25 ms to make up for a late timer.
 
@@ -183,7 +191,9 @@ A capped link sends at most its capacity, IP headers included, in bursts of up t
 - Beats take at most a fortieth of the capacity, and so do their padded twins. Below 0.4 Mbit/s, beats are therefore further apart than below, and more silence is allowed.
   Twins also keep to a fortieth of a slow path that the window has found full.
 
-## As built: up and down
+## The design in 0.5.0: up and down
+
+For today's rules, see [links](../docs/links.md#up-and-down).
 
 A link is busy for a second after it carried the log or repairs, or lost most of a flight. That does not hold for the links of a
 receiver whose streams declare fewer than 40 batches a second in all. Live traffic stands in for pulses: an end that was getting
@@ -226,7 +236,9 @@ Two nodes on loopback with one thread each, an MTU of 1,500, and lanes that only
 | 600,000 frames a second | 36 to 43 | 30 to 36 | 139 to 189 µs |
 | 100 MB of messages a second | 14 to 17 | 12 to 15 | 466 to 587 µs |
 
-## As built: kinds of datagram
+## The design in 0.5.0: kinds of datagram
+
+For today's rules, see [`link/src/datagram.rs`](../crates/link/src/datagram.rs).
 
 | datagram | first bytes | carries |
 | --- | --- | --- |

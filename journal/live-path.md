@@ -46,7 +46,9 @@ repaired 1,675 generations whose errors had rank 2, although those must be corre
 BLAKE3 took 10.3 µs for 48,000 B but 5.9 µs for 49,152 B, as it hashes a ragged end piece by piece. Filling the end with
 zeros, under a key that binds the length, takes 6.4 µs. Sources, keepers and receivers all gain.
 
-## As built: parcels
+## The design in 0.5.0: parcels
+
+For today's rules, see [sending](../docs/sending.md#parcels-and-frames), and [`carry/src/format`](../crates/carry/src/format).
 
 The slice of one emission that goes down one link is a *parcel*. A *frame* is one sealed datagram of it.
 
@@ -65,7 +67,9 @@ The slice of one emission that goes down one link is a *parcel*. A *frame* is on
   so a parcel is one run for segmentation offload, and a burst of loss takes few of them.
 - Receivers with the same slice share the same frames in memory.
 
-## As built: what a node accepts
+## The design in 0.5.0: what a node accepts
+
+For today's rules, see [sending](../docs/sending.md#parcels-and-frames), and [`carry/src/gate`](../crates/carry/src/gate).
 
 A parcel counts only once its whole manifest has come, and only if its header is the source's, names a plan that the node holds, and comes over a feed of that plan.
 
@@ -77,7 +81,9 @@ A parcel counts only once its whole manifest has come, and only if its header is
 | frames with no header or plan yet | 8 MiB and 2,048 parcels for each link, for 1 s. A missing plan is asked for on that link. |
 | unfinished flights | 48 MiB at a relay and 24 MiB at a receiver, until 0.5 s past the plan's wait. The oldest go first. |
 
-## As built: when a relay emits
+## The design in 0.5.0: when a relay emits
+
+For today's rules, see [sending](../docs/sending.md), and [`carry/src/mixer`](../crates/carry/src/mixer).
 
 A relay mixes only packets that match their parent's signed root, and reads no more of them than it needs.
 Below rank n, the planned rank includes each feed's own flow. The child of a liar that plans cannot avoid [decodes first](../docs/naming.md).
@@ -95,7 +101,9 @@ Below rank n, the planned rank includes each feed's own flow. The child of a lia
 Each hop works through a flight before it sends any of it. So a source keeps a flight's bytes times its plan's hops within 3 MB, which is 64 batches
 of 48,000 B. That never holds a flight below 3 ms of the declared rate, or 8 batches if that is less.
 
-## As built: what a receiver does
+## The design in 0.5.0: what a receiver does
+
+For today's rules, see [sending](../docs/sending.md), and [`carry/src/collector`](../crates/carry/src/collector).
 
 It decodes a generation as soon as it holds rank n. A short one is tried when a relay would give up waiting.
 

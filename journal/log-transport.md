@@ -92,7 +92,9 @@ Keepers now report a smoothed time for a group, and the window holds three of th
 
 Timing entries at the writer was not tried. That time includes the window's own queue, so on a link that is too narrow it would widen the window without end, and marks would wait behind it. A disk that is too slow does that to a sync's time too, so one counts for 400 ms at most.
 
-## As built: gaps, windows and frames
+## The design in 0.5.0: gaps, windows and frames
+
+For today's rules, see [flights](../docs/sending.md#flights), and [`log/src/writer`](../crates/log/src/writer).
 
 Flights overlap, and a keeper syncs all that arrived during its last sync together. Each keeper has its own window,
 so a slow or dead one delays nothing. It holds the declared bytes of two round trips, and of three measured syncs or at least 100 ms: at most 64 MiB, or 16 MiB as messages. A keeper that falls half a second and two round trips behind copies from its peers. One that has heard no peer with more for 1 s copies through the source.

@@ -69,7 +69,9 @@ suspected link. It also counts false bytes to a relay that has no other feed. Th
 - **A known liar's errors are sampled** once they outrun the budget. Where they reach a second liar, which lies only briefly and leaves errors of a rank
   that is common already, it can be missed. Above a relay that decodes, a few hundred generations a second are audited for each rank.
 
-## As built: evidence is held against keys
+## The design in 0.5.0: evidence is held against keys
+
+For today's rules, see [naming](../docs/naming.md#evidence-is-held-against-keys).
 
 Mend it, and [rotate its key](../docs/deploying.md). All evidence is held against a key, so nothing that the old key did
 names the relay again, whatever restarts or is replayed.

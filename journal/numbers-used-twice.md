@@ -38,7 +38,9 @@ but changes the stored format. Instead the writer gives up its epoch when a keep
 
 That was not enough: see [numbers used twice](bugs/15-numbers-used-twice.md) and [restored memory](bugs/16-restored-memory.md), which added the hash chain after all.
 
-## As built: witnesses
+## The design in 0.5.0: witnesses
+
+For today's rules, see [the log](../docs/log.md#disks-that-go-back-in-time).
 
 Keepers cannot tell that **all their disks were put back to earlier copies**, or that all were lost. A source can. It stops with `log_diverged`, until
 an order restarts the log, if the keepers' log ends below a number that any of these has seen:
@@ -58,7 +60,9 @@ Restore a source's folder from a backup only together with `rankcast log restart
 
 A source that can reach no witness uses numbers again, and [subscribers are told](../docs/delivery.md).
 
-## As built: restored memory
+## The design in 0.5.0: restored memory
+
+For today's rules, see [the log](../docs/log.md#memory-that-goes-back-in-time).
 
 A virtual machine may be put back to a snapshot of its memory. [Links](../docs/links.md) say why that is best avoided.
 

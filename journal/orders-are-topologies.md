@@ -15,7 +15,9 @@ from no surviving disk never reuses one and needs no clock. A proof convicts a k
 version would lose them if two versions came within the retention time. Dropping it after a delay needs a trusted
 clock. So a former key vouches for flight headers until an operator revokes it, which makes a source's rotation two steps.
 
-## As built: a mistake that was signed
+## The design in 0.5.0: a mistake that was signed
+
+For today's rules, see [the runbook](../docs/runbooks.md#a-mistake-was-signed).
 
 Each version is built on the last that was signed, whether or not that was applied. So correcting `topology.toml` does not undo a deletion, a higher era, a revocation or a change of
 the operators. `apply` refuses a version that would add a running node, link or stream anew, raise an era, or revoke a source's former key, unless `topology.toml` or a merge asks for that.

@@ -189,7 +189,7 @@ The same 16 runs, on the release build, with seeds from 61090801. The lead ran t
 | the returning subscriber | 1,017 of 5,715 batches expired, with notices, from a log of 60 s | held |
 | `checker/run --commands`, seed 61090802 | subscribers "falsely heard" a source 11 times | broke in the same way |
 
-We take the first five for [the listed slowness of starved hosts](../docs/limits.md#bugs-in-repair), which the section below measured. They were not traced, and the second runs were meant to test that cause, and do not cancel the first.
+We take the first five for the listed slowness of starved hosts, which the section below measured. They were not traced, and the second runs were meant to test that cause, and do not cancel the first.
 
 The sixth was the checker's error. A standby had taken over by itself, and its fresh batches were arriving. The rule knew only of takeovers that an operator had ordered.
 Where failover is automatic, it now also counts a source's own `takeover` event. Both records then hold, and doctored ones show that silence before that event is still demanded.

@@ -98,7 +98,9 @@ At 652bfe9, 12,000 a second for 8 s had been 9.6 to 12.0 s late, against 8.5 to 
 - A single receiver that stays current keeps its chain of relays mixing the whole stream, beside serving the rest. On shared cores that takes their time.
 - Word that a child is behind waits behind frames at its parent. On starved nodes, over half of what an edge relay mixed came after it had asked to go without.
 
-## As built: leaving the feed under overload
+## The design in 0.5.0: leaving the feed under overload
+
+[The new feeds](flow-feeds.md) replaced much of this in 0.7.0. For today's rules, see [catching up](../docs/delivery.md#catching-up).
 
 Heartbeats wait behind frames, so at a node that cannot keep up each comes later than the last. Once they are 250 ms late and still slowing, that node
 goes without the live feed, whatever waits further up. So do those below it, which see the same lateness or soon fall behind. They fetch the stream in order, as fast as they can take it,

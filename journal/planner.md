@@ -168,7 +168,9 @@ relay the check of its own first stage, which we put at a twentieth of that thre
 - Shortest paths hung up to 33 children on one relay. Making each child dearer than the last, by 1/16, 1/4 and 1/2 of a
   link, gave 24, 18 and 18, and the last cost a hop of depth. It is 1/4, and half that for a child that is a relay.
 
-## As built: what a plan does
+## The design in 0.5.0: what a plan does
+
+For today's rules, see [planning](../docs/planning.md#what-a-plan-does), and [`plan/src/layout`](../crates/plan/src/layout).
 
 | | |
 | --- | --- |
@@ -182,7 +184,9 @@ relay the check of its own first stage, which we put at a twentieth of that thre
 | several streams | Every source divides capped links in the same way, from the topology alone: by declared rate if that leaves everyone a wide path, else around trees that fit together, else toward the streams whose cuts are tightest. A stream keeps its share when it is quiet, and reroutes within it. |
 | too little capacity | Spares go first, as below. A receiver that is still short is reported with its cut. It gets what there is if that reaches rank k, and otherwise lives on repair. |
 
-## As built: turns
+## The design in 0.5.0: turns
+
+For today's rules, see [planning](../docs/planning.md#what-a-plan-does), and [`plan/src/division`](../crates/plan/src/division).
 
 Where no single plan serves everyone, a source deals its flights among up to 8 plans, a *rota*. Each is a tree that
 carries whole flights, and gets a fixed share of them. Statements and proofs work as under any plan.

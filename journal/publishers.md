@@ -52,7 +52,9 @@ The HTTP/2 library charges 256 B for each small unread frame, against half of th
 Neither hyper nor tonic passes the budget's own setting on. Reading ahead only doubles the count, and a smaller call window slows far publishers. So the source's connection window is now large enough
 for the budget to cover two calls of the smallest frames. Memory is bounded by the calls' own windows.
 
-## As built: repeats, questions and giving up
+## The design in 0.5.0: repeats, questions and giving up
+
+For today's rules, see [publishing](../docs/api.md#publishing).
 
 A repeat is called committed only if its bytes match. The writer can compare the last 16,384 batches, and each publisher's last 4,096, or 256 if very many are busy. A new writer has only the first of these, less what has
 expired, and each publisher's last. Any other repeat ends as unknown, marked `unchecked`, and the publisher goes on.

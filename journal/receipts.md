@@ -77,7 +77,9 @@ The source still pays 8%, which I take to be mostly a gRPC message each way for 
 
 Those runs also left each stream's last 20 ms of batches unconfirmed. That was the lab: its publisher's thread ended with the load, and took the open waits with it.
 
-## As built: queries, letters and appeals
+## The design in 0.5.0: queries, letters and appeals
+
+For today's rules, see [receipts](../docs/receipts.md#how-receipts-travel), and [`receipts/src/lib.rs`](../crates/receipts/src/lib.rs).
 
 Nothing travels until a publisher waits.
 

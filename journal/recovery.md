@@ -48,7 +48,9 @@ It now repairs about 3,010, as frames. When the host itself was busy, runs with 
 - **The whole rate has not been tried.** The fastest recovery seen is 8,000 a second on one core, in one run on 32 cores, where the receiver peaked at 262 MB. Its store has since been cut by 24 MB.
 - **Light streams on tight links, and paths that are narrower than declared,** still use QUIC. Where such a path also carries another receiver's live feed, it may leave too little to gain.
 
-## As built: what a keeper does about each fault of its disk
+## The design in 0.5.0: what a keeper does about each fault of its disk
+
+For today's rules, see [the log](../docs/log.md#faults-of-a-disk).
 
 A new deployment starts once every keeper has been up. It needs an order if most of its first keepers were replaced or given new keys before that, as they cannot tell that it is new.
 

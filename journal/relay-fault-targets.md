@@ -20,7 +20,7 @@ Each fault is a run of `scripts/relay_faults.py`, with three uneven sources and 
 | a key is rotated | 39, 27; 32, 19; 31; **342, 274** | |
 | a topology is applied | 27; 19; 26; **262** | |
 | a liar is planned around | 27; 20; 26; **277** | |
-| the same on capped uplinks | 20; **253; 230; 986** | At 20 Mbit/s one batch takes 30 ms to send, and acknowledgements alone took up to 191 ms. A liar [adds nothing to that](dormant-feeds.md#as-built-with-each-faults-slowest-batch). The real peak fell behind |
+| the same on capped uplinks | 20; **253; 230; 986** | At 20 Mbit/s one batch takes 30 ms to send, and acknowledgements alone took up to 191 ms. A liar [adds nothing to that](dormant-feeds.md#the-design-in-050-with-each-faults-slowest-batch). The real peak fell behind |
 | **1.7 bytes a byte** on receivers' links | Simulated peak: 1.58 to 1.66, but **2.09** where the last relay drops. Real peak: 1.54 to **2.07** | A feed that drops is never muted, so both run. Busy hosts call more |
 | the same, sparse | **7.9** with no fault, and **2.5** where the liar is planned around | Mostly the lasting liar, probably by audits of twelve hops. Not traced |
 | all links, KB of frames a batch | Simulated peak: 623 with no fault, and 589 to 716 with one. Sparse: 1,894, and 1,862 to 2,122 | No target. Standbys double a ladder's |

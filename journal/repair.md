@@ -61,7 +61,9 @@ over 120 s. Striking it in hindsight, asking it only twice, and parking detours 
 A region whose every path shares a full link with other receivers' live feed gets only that link's spare
 capacity. No policy here can fix that without slowing those receivers.
 
-## As built: heartbeats
+## The design in 0.5.0: heartbeats
+
+For today's rules, see [repair](../docs/delivery.md#repair).
 
 The source floods a signed heartbeat every second, up to ten a second when it is busy, and 20 ms or more after
 the last flight before a silence.
@@ -70,7 +72,9 @@ for 1.5 s, a keeper announces instead. Heartbeats also show each node which link
 A relay sends its receivers all streams' heartbeats together where it can: one that brings no news waits up to 500 ms,
 and news waits up to 50 ms in a stream that declares under 20 batches a second.
 
-## As built: requests
+## The design in 0.5.0: requests
+
+[Cursors](flow-cursors.md) replaced much of this in 0.7.0. For today's rules, see [repair](../docs/delivery.md#repair).
 
 | a missing batch is asked for | when |
 | --- | --- |
@@ -89,7 +93,9 @@ The foremost subscription is fetched for as far ahead as the store goes. Any oth
 leaves the links to the quick ones. Subscriptions share the store equally, except that a slow one gives up what it could not read in two round trips, if others need it.
 A reader that takes batches as they come needs no store for them, so it may have two round trips of the stream on their way, whatever its share. A batch that is on its way is waited for even after it has expired, but for only about 6 s if another link is twice as quick. Any other that has expired gets a notice at once.
 
-## As built: windows
+## The design in 0.5.0: windows
+
+[Cursors](flow-cursors.md) replaced much of this in 0.7.0. For today's rules, see [repair](../docs/delivery.md#repair).
 
 Whoever asks sets the pace, with a window for each link and stream. Those who wait at a node share it equally, but the foremost subscription gets at least half. If four positions or more fetch, the hindmost gets half of the rest.
 Subscriptions that began at `oldest` or a bare number, and have yet to be live, share an eighth while anyone else waits. A neighbour admits requests in the order that they came. No delay shrinks it.
@@ -119,7 +125,9 @@ If its declared capacity explains that, they go the long way round a ring too. A
 A coded repair is the batch and 2t payloads of parity: 408 B more for a batch of up to 1,836 B with the default code, and 22% more
 for a large one, besides padding.
 
-## As built: frames or messages
+## The design in 0.5.0: frames or messages
+
+[Cursors](flow-cursors.md) replaced much of this in 0.7.0. For today's rules, see [repair](../docs/delivery.md#repair).
 
 Repairs are [messages](../docs/links.md), which yield to the live feed on any bottleneck. A node whose streams declare 20 MB/s or more asks for frames with about
 13% of spares instead. Those take much less processor time, and run on the stream's own thread. So does one whose way is so long that its first window is over 48 MB.
@@ -127,7 +135,9 @@ Repairs are [messages](../docs/links.md), which yield to the live feed on any bo
 Frames yield only on a link whose capacity is declared, so declare it. Their window halves at each loss, down to the first one or 16 batches.
 A link that loses a fifth of them even then gets messages for 20 s, unless the node has itself dropped frames.
 
-## As built: quotas
+## The design in 0.5.0: quotas
+
+[Cursors](flow-cursors.md) replaced much of this in 0.7.0. For today's rules, see [repair](../docs/delivery.md#repair).
 
 | what | limit |
 | --- | --- |

@@ -29,7 +29,9 @@ Ignoring it until the log gets there only puts that off. So the command refuses 
 **Heartbeats under a revoked key still count as hearsay.** The plan was to delete that with the rest. But it serves another case: keepers that are restored from backups while the source's key is revoked, as after a break-in. Without it the new source would
 use numbers again. Signing anew does nothing for that, so it stays.
 
-## As built: signing anew
+## The design in 0.5.0: signing anew
+
+For today's rules, see [the log](../docs/log.md#revoked-keys).
 
 A source's earlier keys stay in the topology and vouch for stored flights, until they are revoked. Relays and receivers then stop using what they hold under such a key. A keeper that is asked for one of those flights has the writer
 sign its header anew, so no batch is lost, though it waits while there is no writer. The writer checks the old signature, and signs only numbers from before its own epoch. That the log holds the flight is the keeper's word.

@@ -56,7 +56,9 @@ The package meets the aim of 15 MB on a small mesh, narrowly. **The build with t
 | gRPC | Messages are limited to 4 MiB unless both ends say otherwise. | Sets its own limits, in both clients too. |
 | Ed25519 | Verifiers differ on small-order points, and anyone can sign for such a key. | Verifies strictly, and refuses such a key in a topology. |
 
-## As built: threads and sockets
+## The design in 0.5.0: threads and sockets
+
+For today's rules, see [threads](../docs/nodes.md#threads).
 
 A stream stays on one thread, which reads, opens, works on, seals and sends its frames. The kernel puts them into that thread's own socket, by the stream's id in their first two bytes.
 All of a node's sockets share its port. Frames that reach another thread, as when a sandbox refuses `SO_ATTACH_REUSEPORT_CBPF`, are handed over.

@@ -83,7 +83,9 @@ Both are in main's history under these subjects, each with its revert.
 
 `compare run --climb` leaves out rates beyond two misses, as each such run only costs half a minute. Debian 12's NATS knows neither leaf compression nor a preferred leader, so the harness does without both there.
 
-## As built: when a client uses it
+## The design in 0.5.0: when a client uses it
+
+For today's rules, see [access](../docs/api.md#access).
 
 A client that is given a node's folder publishes and subscribes through shared memory, which it gets at `ring.sock` in that folder. The messages, grants and
 promises are gRPC's. Each side can only read the other's memory, so a stalled, killed or hostile client harms only its own call. A call takes as much memory as its largest burst, and 2 MiB at most.

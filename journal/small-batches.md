@@ -57,7 +57,9 @@ Both measurements are at 50 commands a second, with IP headers and all idle traf
 the format, but would double what is flooded. Where relays decode or copy below a liar, flights stay wide: a stage that fails to decode may pass on only k − 1 packets, which
 is too few to carry every parent's trail. Standby relays decode too, and for some minutes that silently turned narrow flights off. `scenarios/lone-commands.toml` caught it.
 
-## As built
+## The design in 0.5.0
+
+For today's rules, see [small batches](../docs/sending.md#small-batches).
 
 From topology format 5:
 

@@ -49,7 +49,9 @@ These are peaks with real processes, in a development build, while a receiver wa
 
 So `doctor` asked for the store, a fifth more, and 60 MB, which [overload showed to be too little](starved-nodes.md#memory). The unit sets no `MemoryMax=`: the right value follows from the topology, which changes while the unit runs.
 
-## As built: what `doctor` counts
+## The design in 0.5.0: what `doctor` counts
+
+For today's rules, see [the store](../docs/nodes.md#the-store).
 
 A source, relay or receiver keeps batches in memory for whoever [is behind](../docs/delivery.md): a relay for its children, and a receiver for its readers.
 The node's `store_mb` in [the topology](../docs/topology.md) bounds that, at 500 MB by default. Streams share it by their declared loads, and each gets at least 3 MB.
@@ -65,7 +67,9 @@ A relay always holds its last 4 s of packets there, in up to a sixteenth. The re
 - A keeper has no store. It holds up to 300 B for each batch within `retention_s`, and up to 64 MB for its [archive](../docs/log.md). `doctor` counts both.
 - The packaged unit sets no limit. If you add `MemoryMax=`, leave room for the store: `doctor` does not see that limit from a shell.
 
-## As built: who can catch up
+## The design in 0.5.0: who can catch up
+
+For today's rules, see [planning](../docs/planning.md#catching-up).
 
 The report supposes that one receiver is away for 30 s at the declared rates, while all others stay current. The relays above it keep the stream
 meanwhile, as far as [their stores](../docs/nodes.md) go. It does not count on those that get only [part of each batch](../docs/delivery.md). The rest must come over the capacity that plans leave idle.

@@ -118,7 +118,9 @@ Only the stored stamp differs, which lies ahead of the keepers' clock. So keeper
 Nothing can count a stop that begins after the last stamp, and ends after the boot: no clock spans it.
 A poll with each stamp, at most every 0.1 s, was tried. It did not mend that test, and broke two others.
 
-## As built: states, stamps and ties
+## The design in 0.5.0: states, stamps and ties
+
+For today's rules, see [ages](../docs/delivery.md#states-and-ages), and [`order/src/heads/clock.rs`](../crates/order/src/heads/clock.rs).
 
 | state | meaning |
 | --- | --- |

@@ -81,7 +81,9 @@ Where plans take turns, each relay holds whole flights and no parts, and the rec
 When a relay restarts during the outage, both receivers fall behind, which frees both trunks, and nothing is lost. With parts, the one that missed a second is in some runs current at once.
 Its feed then fills the trunks, and the other loses 241 to 304, as the rule allows.
 
-## As built: parts
+## The design in 0.5.0: parts
+
+For today's rules, see [`order/src/repair/part.rs`](../crates/order/src/repair/part.rs).
 
 A relay decodes what it keeps. One that gets only part of each batch keeps its packets as they are. When its way up is full, it answers with those,
 and the child decodes them together with its other uplinks' parts, correcting errors within t. If they are not enough, the child asks again and gets the whole.
