@@ -24,7 +24,7 @@ pub enum Args {
     ///
     /// Batches that only the lost keepers held are gone, and subscribers are told which numbers
     /// those may be. If acknowledged ones may be among them, it needs --give-up. It never gives
-    /// up a batch that a running keeper holds. This signs an order that names the keepers' present runs, and applies it with
+    /// up a batch that a running keeper holds. This signs a restart order that names the keepers' present runs, and applies it with
     /// any edits to topology.toml. If the mesh is split, run it on one side only.
     Restart {
         /// The stream

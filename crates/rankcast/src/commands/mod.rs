@@ -59,7 +59,7 @@ pub enum Command {
     Status(status::Args),
     /// Show who published a batch, and when each receiver had it, as a monitor has recorded
     Trace(trace::Args),
-    /// Export a monitor's history of batches, as CSV or JSON
+    /// Export a monitor's batch history, as CSV or JSON
     Audit(audit::Args),
     /// Make a standby source its stream's only writer
     Takeover(takeover::Args),
@@ -68,7 +68,7 @@ pub enum Command {
     Topology(topology::Args),
     /// Show what a topology can carry, and where it is weak
     Plan(plan::Args),
-    /// Give an operator's order to a stream's log
+    /// Restart a stream's log, or expire its batches
     #[command(subcommand)]
     Log(log::Args),
     /// Make and rotate keys

@@ -88,7 +88,7 @@ pub fn overtaken<'a>(side: &'a Topology, merged: &'a Topology) -> impl Iterator<
 /// The streams whose eras were raised by hand. Only a running mesh shows what that gives up.
 pub fn unordered<'a>(before: &'a Topology, next: &'a Topology) -> impl Iterator<Item = Loss> + 'a {
     raised(before, next).filter(|(id, _)| next.order(*id).is_none()).map(|(_, stream)| Loss {
-        cause: format!("its era is raised with no order. `rankcast log restart {stream} --print` makes one, and says what is at risk"),
+        cause: format!("its era is raised with no restart order. `rankcast log restart {stream} --print` makes one, and says what is at risk"),
         stream,
     })
 }

@@ -186,7 +186,7 @@ impl Session<'_> {
                     named
                         .zip(now)
                         .is_none_or(|(named, now)| named == ANY_RUN || *named == format!("{now:x}")),
-                    "{} has restarted, so this order can no longer be carried out. Run the command again",
+                    "{} has restarted, so this restart order can no longer be carried out. Run the command again",
                     node.name
                 );
             }

@@ -72,7 +72,7 @@ pub fn notice(kind: &Kind) -> String {
                 GapCause::Ambiguous => "topologies disagree about whether they are for this receiver",
                 GapCause::Unvouched => {
                     return format!(
-                        "the position has no history, so nothing before {} is vouched for",
+                        "the position has no history hash, so nothing before {} is vouched for",
                         seqs.end
                     );
                 }
