@@ -55,6 +55,7 @@ const MAX_DESCRIBE_BYTES: usize = 1 << 10;
 const MAX_CALLS_ON_A_CONNECTION: u32 = 64;
 /// The HTTP/2 library ends a connection whose unread frames, at 256 B each, come to half of its window. A call that is
 /// pushed back can fill its own window with frames of 8 B, so this leaves room for two such, or more with real offers.
+/// The 256 is `h2`'s private `DEFAULT_DATA_FRAME_OVERHEAD_THRESHOLD`. The `cli` suite's test with tiny offers guards it.
 const REQUESTS_WINDOW: u32 = 2 * 2 * 256 * (CALL_WINDOW / 8);
 /// Users with no grant or no quota left get this many connections between them, for long enough to be told so.
 const MAX_STRANGERS: usize = 8;
