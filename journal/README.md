@@ -193,6 +193,10 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [alternatives](alternatives.md): How Zenoh and NATS were compared fairly.
 - [beside-aeron](beside-aeron.md): The same for Aeron.
 
+## The manual
+
+- [manual](manual.md): Each term has one sense, and hard rules have examples. It also says where the code and its libraries disagreed.
+
 ## The lab and the tests
 
 - [lab](lab.md): Each node shapes its own links, and what the checker's words mean. The lab needs no root and no proxy.
