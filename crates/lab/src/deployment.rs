@@ -81,7 +81,12 @@ impl Deployment {
         let mut places = BTreeMap::new();
         for (place, node) in scenario.nodes.iter().enumerate() {
             places.insert(&node.name, place);
+            let own = node.addressed_only.then(|| scenario.own_load(&node.name));
             draft.nodes.push(draft::Node {
+                groups: node.groups.clone(),
+                addressed_only: node.addressed_only,
+                addressed_rate: own.map(|(rate, _)| rate.ceil().max(1.0) as u32),
+                addressed_bytes: own.map(|(_, bytes)| bytes.ceil() as u32),
                 site: node.site.clone(),
                 position: node.position,
                 takes: node.takes.clone(),
@@ -168,6 +173,17 @@ impl Deployment {
         self.sign()?;
         let streams = self.mesh.streams.values().filter(|stream| stream.name == name);
         Ok(streams.flat_map(|stream| stream.sources.iter().chain(&stream.keepers)).copied().collect())
+    }
+
+    /// Signs a version in which each of some receivers has joined a group or left it, and returns the sources.
+    pub fn regroup(&mut self, group: &String, receivers: &[String]) -> Result<Vec<NodeId>, Mistake> {
+        for node in self.draft.nodes.iter_mut().filter(|node| receivers.contains(&node.name)) {
+            if node.groups.extract_if(.., |it| it == group).count() == 0 {
+                node.groups.push(group.clone());
+            }
+        }
+        self.sign()?;
+        Ok(self.mesh.streams.values().flat_map(|stream| &stream.sources).copied().collect())
     }
 
     /// Signs the next version.

@@ -135,6 +135,7 @@ impl<'a> Director<'a> {
             Action::Takeover { node } => effects.push(Effect::Takeover { node }),
             Action::RestartLog { stream } => effects.push(Effect::RestartLog { stream }),
             Action::ApplyTopology { node } => effects.push(Effect::ApplyTopology { node }),
+            Action::Regroup { group, nodes } => effects.push(Effect::Regroup { group, nodes }),
             Action::RotateKey { node } => effects.push(Effect::RotateKey { node }),
         }
     }

@@ -24,12 +24,14 @@ pub fn window(traffic: &Traffic) -> usize {
 }
 
 /// One batch to offer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Due {
     /// The publisher's number for it.
     pub request: u64,
     /// When to offer it, however late earlier ones are.
     pub at: Micros,
+    /// The receivers and groups that it is for, unless it is for everyone.
+    pub to: Vec<String>,
     len: u32,
     seed: u64,
 }
@@ -39,7 +41,8 @@ impl Due {
     pub fn make(&self) -> (Bytes, Stamped<Published>) {
         let mut payload = vec![0; self.len as usize];
         Xoshiro256PlusPlus::seed_from_u64(self.seed).fill_bytes(&mut payload);
-        let what = Published::Offered { request: self.request, len: self.len, hash: digest(&payload) };
+        let (request, len, to) = (self.request, self.len, self.to.clone());
+        let what = Published::Offered { request, len, hash: digest(&payload), to };
         (payload.into(), Stamped { at: self.at, what })
     }
 }
@@ -101,11 +104,19 @@ impl Iterator for Load {
             return None;
         }
         let band = *self.traffic.sizes.choose_weighted(&mut self.rng, |band| band.weight).ok()?;
+        let audience = self.traffic.audiences.choose_weighted(&mut self.rng, |it| it.weight).ok();
+        let to = match audience {
+            Some(it) if it.one => Vec::from_iter(it.to.choose(&mut self.rng).cloned()),
+            _ => audience.map_or(Vec::new(), |it| it.to.clone()),
+        };
         self.request += 1;
         Some(Due {
             request: self.request,
             at: self.zero + micros(self.time),
-            len: self.rng.random_range(band.min..=band.max),
+            to,
+            len: audience
+                .and_then(|it| it.size)
+                .unwrap_or_else(|| self.rng.random_range(band.min..=band.max)),
             seed: self.rng.random::<u64>() ^ self.zero as u64,
         })
     }

@@ -98,6 +98,7 @@ impl Progress {
         let publishing = &mut self.publishing[stream];
         match *line {
             Published::Offered { request, .. } => publishing.offered = request,
+            Published::Addressed { .. } => {}
             Published::Confirmed { ref lacking, .. } => {
                 *publishing.confirmed.get_or_insert(0) += u64::from(lacking.is_empty())
             }
@@ -125,9 +126,10 @@ impl Progress {
                     (streak.request + streak.count - 1, streak.seq + streak.count);
                 self.delivered += streak.count;
             }
-            Got::Expired { next, .. } | Got::Voided { next, .. } | Got::Ambiguous { next, .. } => {
-                reading.next = next
-            }
+            Got::Expired { next, .. }
+            | Got::Voided { next, .. }
+            | Got::Passed { next, .. }
+            | Got::Ambiguous { next, .. } => reading.next = next,
             Got::Live => {
                 return self.unready -= usize::from(!std::mem::replace(&mut reading.been_live, true));
             }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Judge, Rule,
+    addressees::Membership,
     ledger::{Ledger, Offer},
     spans::Spans,
 };
@@ -13,11 +14,12 @@ use crate::{
 };
 
 /// How long an operator's order may take to come into force.
-const ORDER: Micros = 2 * SECOND;
+pub const ORDER: Micros = 2 * SECOND;
 
 /// What one of a receiver's readers logged of one stream.
 pub struct Subscription<'a> {
     pub receiver: &'a str,
+    pub membership: Membership<'a>,
     pub stream: usize,
     pub reader: usize,
     /// How it reads, unless it is the prompt one.
@@ -79,6 +81,11 @@ impl Subscription<'_> {
         format!("{reader}{} from {}", self.receiver, judge.scenario().streams[self.stream].name)
     }
 
+    /// Whether the batch of this number was for its receiver, if the records show that.
+    pub fn is_for_it(&self, seq: u64) -> Option<bool> {
+        self.membership.includes(&self.ledger.offers[self.ledger.numbers.get(&seq)?])
+    }
+
     pub fn judge(&mut self, judge: &mut Judge, tally: &mut Tally) {
         let who = self.label(judge);
         let mut accounted = Accounted::default();
@@ -92,6 +99,9 @@ impl Subscription<'_> {
                     if self.ledger.matches(request, len, hash)
                         && self.ledger.numbers.get(&seq) == Some(&request)
                     {
+                        if self.is_for_it(seq) == Some(false) {
+                            judge.fail(Rule::Wrong, || format!("{who}: batch {seq} was for others"));
+                        }
                         let due = self.ledger.offers[&request].due;
                         let second = (due - judge.records.manifest.zero).max(0) / SECOND;
                         tally.latencies.entry(second as usize).or_default().push(line.at - due);
@@ -138,7 +148,14 @@ impl Subscription<'_> {
                     accounted.voided.push(first..next);
                     (first, next)
                 }
-                // The lab addresses every batch to all, so none can be in doubt, and this word excuses no loss.
+                Got::Passed { first, next } => {
+                    let mut seqs = self.ledger.numbers.range(first..next.max(first)).map(|(&seq, _)| seq);
+                    if let Some(seq) = seqs.find(|&seq| self.is_for_it(seq) == Some(true)) {
+                        judge.fail(Rule::OutOfOrder, || format!("{who}: passed over its own batch {seq}"));
+                    }
+                    (first, next)
+                }
+                // The lab's topologies never disagree about ids, so no batch can be in doubt, and this word excuses no loss.
                 Got::Ambiguous { first, next } => {
                     judge.fail(Rule::UnjustifiedGap, || {
                         format!("{who}: told that {first} may be addressed to others")
@@ -180,7 +197,7 @@ impl Subscription<'_> {
         }
     }
 
-    /// What became of each acknowledged batch.
+    /// What became of each acknowledged batch that was for it.
     pub fn batches(&self) -> impl Iterator<Item = Batch> {
         let (accounted @ Accounted { streaks, busy, .. }, mut last_read) = (&self.accounted, Micros::MIN);
         let outcome = move |(&request, offer): (&u64, &Offer)| {
@@ -204,7 +221,11 @@ impl Subscription<'_> {
             last_read = delivered.unwrap_or(last_read);
             Some(Batch { request, len: offer.len, due: offer.due, acknowledged, asked, delivered, notice })
         };
-        self.ledger.offers.iter().filter_map(outcome)
+        self.ledger
+            .offers
+            .iter()
+            .filter(|(_, it)| self.membership.includes(it) == Some(true))
+            .filter_map(outcome)
     }
 
     /// When a slow reader was still reading, and wanted nothing more.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Judge, ledger::Ledger};
+use super::{Judge, addressees::Membership, ledger::Ledger};
 use crate::records::{Micros, SECOND, micros};
 
 /// The longest that any reader, slow ones too, then lagged: from when the oldest batch that it had not yet been
@@ -11,7 +11,7 @@ pub fn at_end(judge: &Judge, ledgers: &[Ledger]) -> Micros {
     let (scenario, mut worst) = (judge.scenario(), 0);
     let end = judge.records.manifest.zero + micros(scenario.duration);
     for node in &scenario.nodes {
-        let mut positions = BTreeMap::new();
+        let (mut positions, membership) = (BTreeMap::new(), Membership::new(judge, &node.name));
         for line in judge.records.received.get(&node.name).into_iter().flatten().filter(|line| line.at <= end)
         {
             positions.extend(line.what.got.next().map(|next| ((line.what.stream, line.what.reader), next)));
@@ -21,8 +21,9 @@ pub fn at_end(judge: &Judge, ledgers: &[Ledger]) -> Micros {
         {
             for (reader, _) in node.readers() {
                 let next = positions.get(&(stream, reader)).copied().unwrap_or(0);
-                let owed = ledger.numbers.range(next..).next();
-                worst = worst.max(owed.map_or(0, |(_, request)| end - ledger.offers[request].due));
+                let mut offers = ledger.numbers.range(next..).map(|(_, request)| &ledger.offers[request]);
+                let owed = offers.find(|offer| membership.includes(offer) == Some(true));
+                worst = worst.max(owed.map_or(0, |offer| end - offer.due));
             }
         }
     }

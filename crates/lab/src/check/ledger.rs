@@ -16,6 +16,10 @@ pub struct Offer {
     pub due: Micros,
     pub len: u32,
     pub hash: u64,
+    /// The receivers and groups that it named, if it was not for everyone.
+    pub to: Vec<String>,
+    /// Whom those stood for, if the source said so.
+    pub receivers: Option<Vec<String>>,
     pub acknowledged: Option<Micros>,
     /// When all receivers had confirmed it.
     pub confirmed: Option<Micros>,
@@ -58,10 +62,14 @@ impl Ledger {
         };
         for line in records.published.get(&stream.name).into_iter().flatten() {
             match line.what {
-                Published::Offered { request, len, hash } => {
-                    let offer =
-                        Offer { due: line.at, len, hash, acknowledged: None, confirmed: None, seq: None };
+                Published::Offered { request, len, hash, ref to } => {
+                    let (due, to) = (line.at, to.clone());
+                    let (receivers, acknowledged, confirmed, seq) = Default::default();
+                    let offer = Offer { due, len, hash, to, receivers, acknowledged, confirmed, seq };
                     ledger.offers.entry(request).or_insert(offer);
+                }
+                Published::Addressed { request, ref receivers } => {
+                    ledger.offers.entry(request).and_modify(|it| it.receivers = Some(receivers.clone()));
                 }
                 Published::Confirmed { request, ref lacking } => {
                     if let Some(offer) = ledger.offers.get_mut(&request).filter(|_| lacking.is_empty()) {

@@ -1,5 +1,6 @@
 //! The checker. It reads only a run's records, and shares no logic with the protocol.
 
+mod addressees;
 mod delivery;
 mod dilation;
 mod flow;
@@ -23,6 +24,7 @@ mod traffic;
 
 use std::collections::BTreeMap;
 
+use addressees::Membership;
 use delivery::{Subscription, Tally};
 use ledger::Ledger;
 use rankcast_topology::Role;
@@ -43,7 +45,7 @@ const EXAMPLES: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
-    /// A delivery differs from what was sent under its number.
+    /// A delivery differs from what was sent under its number, or was for other receivers.
     Wrong,
     /// A delivery repeats, reorders or skips.
     OutOfOrder,
@@ -104,8 +106,9 @@ pub fn check(records: &Records) -> Summary {
                 let lines = records.received.get(receiver).into_iter().flatten();
                 let lines = lines.filter(|line| (line.what.stream, line.what.reader) == (stream, reader));
                 let (lines, accounted) = (lines.collect(), Default::default());
+                let membership = Membership::new(&judge, receiver);
                 let mut subscription =
-                    Subscription { receiver, stream, reader, pace, lines, ledger, accounted };
+                    Subscription { receiver, membership, stream, reader, pace, lines, ledger, accounted };
                 // Figures and states are the prompt reader's.
                 if pace.is_none() {
                     subscription.judge(&mut judge, tallies.entry(receiver).or_default());

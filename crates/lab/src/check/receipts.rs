@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     Judge, Rule,
+    addressees::Membership,
     ledger::{Ledger, Offer, can_commit},
 };
 use crate::records::{Effect, Got, Micros, Published, SECOND};
@@ -11,8 +12,8 @@ use crate::records::{Effect, Got, Micros, Published, SECOND};
 /// Appeals get round any liar well within this time.
 const HIDDEN: Micros = 8 * SECOND;
 
-/// When each receiver first handed each request to a subscriber.
-type Deliveries<'a> = BTreeMap<&'a str, BTreeMap<u64, Micros>>;
+/// When each receiver first handed each request to a subscriber, and which were for it.
+type Deliveries<'a> = BTreeMap<&'a str, (BTreeMap<u64, Micros>, Membership<'a>)>;
 
 pub fn judge(judge: &mut Judge, index: usize, ledger: &Ledger) {
     let (records, scenario) = (judge.records, judge.scenario());
@@ -27,13 +28,14 @@ pub fn judge(judge: &mut Judge, index: usize, ledger: &Ledger) {
             Got::Batch { request, .. } if line.what.stream == index => Some((request, line.at)),
             _ => None,
         });
-        (node.name.as_str(), batches.collect())
+        (node.name.as_str(), (batches.collect(), Membership::new(judge, &node.name)))
     }));
     for line in records.published.get(&stream.name).into_iter().flatten() {
         let Published::Confirmed { request, lacking } = &line.what else { continue };
-        for (&receiver, delivered) in &deliveries {
+        for (&receiver, (delivered, membership)) in &deliveries {
             // Deliveries are in order, so a receipt that spans a gap is early too.
             if delivered.get(request).is_none_or(|&at| at > line.at + judge.slack)
+                && ledger.offers.get(request).is_none_or(|offer| membership.includes(offer) == Some(true))
                 && !lacking.iter().any(|name| name == receiver)
                 && !was_unrecorded(judge, receiver, ledger.offers.get(request), line.at)
             {
@@ -71,7 +73,9 @@ fn judge_arrival(judge: &mut Judge, index: usize, ledger: &Ledger, deliveries: &
     {
         let is_old = |at: Option<&Micros>| at.is_some_and(|at| at + HIDDEN < end);
         if is_old(offer.acknowledged.as_ref())
-            && deliveries.values().all(|delivered| is_old(delivered.get(request)))
+            && deliveries
+                .values()
+                .all(|(delivered, it)| it.includes(offer) == Some(false) || is_old(delivered.get(request)))
         {
             judge.fail(Rule::Unconfirmed, || {
                 format!("all had request {request} of {}, and it was never confirmed", stream.name)

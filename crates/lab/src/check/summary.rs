@@ -47,6 +47,7 @@ pub struct Summary {
     pub confirmed_ms: Latency,
     pub takeover_s: Option<f64>,
     pub wire_bytes_per_delivered_byte: f64,
+    pub addressed_only_kbit: f64,
     pub cpu_us_per_batch: BTreeMap<Role, f64>,
     pub max_rss_mb: BTreeMap<Role, f64>,
     pub max_cores: BTreeMap<Role, f64>,
@@ -201,14 +202,19 @@ impl Summary {
             self.rank_t_share = self.rank_t_share.max(share);
         }
         self.repaired_share = ratio(self.repaired, self.delivered);
-        let mut wire = 0;
+        let mut wire = BTreeMap::<&str, u64>::new();
         for (node, usage) in &records.usage {
-            let feeds = |end: &String| end != node && judge.roles.get(end.as_str()) == Some(&Role::Receiver);
-            let inbound = |link: &str| judge.links.get(link).is_some_and(|link| link.ends.iter().any(feeds));
-            let sent = usage.iter().flat_map(|usage| &usage.sent_bytes);
-            wire += sent.filter(|(link, _)| inbound(link)).map(|(_, bytes)| bytes).sum::<u64>();
+            for (link, bytes) in usage.iter().flat_map(|usage| &usage.sent_bytes) {
+                let far = judge.links.get(link.as_str()).map(|link| link.far_from(node).as_str());
+                if let Some(receiver) = far.filter(|far| judge.roles.get(far) == Some(&Role::Receiver)) {
+                    *wire.entry(receiver).or_default() += bytes;
+                }
+            }
         }
-        self.wire_bytes_per_delivered_byte = ratio(wire, bytes);
+        self.wire_bytes_per_delivered_byte = ratio(wire.values().sum(), bytes);
+        let narrow = judge.scenario().nodes.iter().filter(|node| node.addressed_only);
+        let most = narrow.filter_map(|node| wire.get(node.name.as_str())).max().copied().unwrap_or(0);
+        self.addressed_only_kbit = most as f64 / 125.0 / judge.scenario().duration;
     }
 
     /// The batches that went through a node, live or by repair. One that came both ways counts once.

@@ -133,6 +133,8 @@ pub enum Effect {
     RotateKey { node: String },
     /// An operator handed the node the next version.
     ApplyTopology { node: String },
+    /// An operator took those of these receivers out of a group that were in it, and put the others in.
+    Regroup { group: String, nodes: Vec<String> },
     /// The node ended by itself.
     Crash { node: String, detail: String },
 }
@@ -154,7 +156,7 @@ impl Effect {
             | Self::Terminate { node }
             | Self::ApplyTopology { node }
             | Self::Crash { node, .. } => Some(node),
-            Self::RestartLog { .. } => None,
+            Self::RestartLog { .. } | Self::Regroup { .. } => None,
         }
     }
 }
@@ -163,8 +165,16 @@ impl Effect {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "was", rename_all = "snake_case")]
 pub enum Published {
-    /// A batch, stamped with the moment that it was due.
-    Offered { request: u64, len: u32, hash: u64 },
+    /// A batch for these receivers and groups, or else for everyone. It is stamped with the moment that it was due.
+    Offered {
+        request: u64,
+        len: u32,
+        hash: u64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        to: Vec<String>,
+    },
+    /// The source said that its groups stood for these receivers.
+    Addressed { request: u64, receivers: Vec<String> },
     /// The source committed it, under this number if it said so.
     Acknowledged { request: u64, seq: Option<u64> },
     /// The source said that all of the stream's receivers have it, but for these.
@@ -202,6 +212,8 @@ pub enum Got {
     Expired { first: u64, next: u64 },
     /// Notice that a restart of the log gave those numbers up.
     Voided { first: u64, next: u64 },
+    /// Word that those numbers are addressed to other receivers.
+    Passed { first: u64, next: u64 },
     /// Word that the receiver cannot tell whether those numbers are addressed to it.
     Ambiguous { first: u64, next: u64 },
     /// Notice that it resumed from a position with no history.
@@ -224,9 +236,10 @@ impl Got {
         match self {
             Self::Batch { seq, .. } => Some(seq.saturating_add(1)),
             Self::Streak(streak) => Some(streak.seq.saturating_add(streak.count)),
-            Self::Expired { next, .. } | Self::Voided { next, .. } | Self::Ambiguous { next, .. } => {
-                Some(*next)
-            }
+            Self::Expired { next, .. }
+            | Self::Voided { next, .. }
+            | Self::Passed { next, .. }
+            | Self::Ambiguous { next, .. } => Some(*next),
             _ => None,
         }
     }

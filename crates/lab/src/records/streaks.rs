@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, iter::repeat_n};
 use serde::{Deserialize, Serialize};
 
 use super::{Got, Manifest, Micros, Received, SECOND, Stamped, digest, micros};
-use crate::load::Load;
+use crate::{load::Load, scenario::StreamSpec};
 
 /// The checker's slack for real runs. No age, state or lag that is judged can be wrong by more than a latency.
 pub const PLAIN: Micros = SECOND;
@@ -56,6 +56,7 @@ pub struct Streaks {
     zero: Micros,
     end: Micros,
     /// When each request is due, by stream. A stream whose receipts are judged has none, as that needs each delivery's time.
+    /// Nor has one with audiences, as each delivery must be for its receiver.
     dues: Vec<Vec<Micros>>,
     /// The unfinished streak of each receiver, stream and reader, with the seconds that it lies in.
     open: BTreeMap<[usize; 3], (Period, Stamped<Received>)>,
@@ -67,8 +68,9 @@ type Period = (Micros, Micros, bool);
 impl Streaks {
     pub fn new(manifest: &Manifest) -> Self {
         let Manifest { zero, scenario, .. } = manifest;
+        let is_plain = |it: &&StreamSpec| !it.traffic.confirm && it.traffic.audiences.is_empty();
         let loads =
-            scenario.streams.iter().map(|it| Load::new(manifest, it).take_while(|_| !it.traffic.confirm));
+            scenario.streams.iter().map(|it| Load::new(manifest, it).take_while(move |_| is_plain(&it)));
         let dues = loads.map(|load| load.map(|due| due.at).collect()).collect();
         Self { zero: *zero, end: zero + micros(scenario.duration), dues, open: BTreeMap::new() }
     }

@@ -104,7 +104,8 @@ impl Clients {
         positions: Vec<(usize, Position)>,
     ) -> io::Result<()> {
         let (this, clock, zero) = (self.clone(), self.clock, self.zero.clone());
-        let mut subscriber = Subscriber::new([node], positions.iter().map(|(_, at)| Start::At(at.clone())));
+        let mut subscriber =
+            Subscriber::new([node], positions.iter().map(|(_, at)| Start::At(at.clone()))).passed(true);
         let note = move |stream, got| {
             this.note(Note::Received(
                 receiver,
@@ -179,7 +180,11 @@ impl Clients {
             if due.request <= committed {
                 self.acknowledged(stream, due.request, None);
             } else {
-                let _ = receipts.send(publisher.send(payload, valid_for).await?);
+                let receipt = match due.to.is_empty() {
+                    true => publisher.send(payload, valid_for).await,
+                    false => publisher.send_to(due.to, payload, valid_for).await,
+                };
+                let _ = receipts.send(receipt?);
             }
         }
         Ok(())
@@ -256,9 +261,8 @@ fn got(kind: &Kind) -> Got {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
         Kind::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
-        Kind::NewConsumer | Kind::Passed(_) => {
-            unreachable!("the lab's subscribers ask for neither")
-        }
+        Kind::Passed(seqs) => Got::Passed { first: seqs.start, next: seqs.end },
+        Kind::NewConsumer => unreachable!("the lab's subscribers are no consumers"),
         Kind::State(State::Live) => Got::Live,
         Kind::State(State::Behind) => Got::Behind,
         Kind::State(State::Silent) => Got::Silent,

@@ -36,20 +36,24 @@ pub fn add(table: &FaultTable, scenario: &mut Scenario, placer: &Placer) -> Resu
 
 /// A key that the fault's kind would ignore is a mistake.
 fn refuse_stray_keys(table: &FaultTable) -> Result<(), String> {
-    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Restart, RestartLog, Starve, Stop};
+    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Regroup, Restart, RestartLog, Starve, Stop};
     let kind = table.kind;
     let degrades = table.keys() != ConditionKeys::default();
     let keys = [
         (
             "`for`",
             table.lasts.is_some(),
-            matches!(kind, Kill | Stop | Restart | Pause | Partition | Degrade | Starve | ClockStep),
+            matches!(
+                kind,
+                Kill | Stop | Restart | Pause | Partition | Degrade | Starve | ClockStep | Regroup
+            ),
         ),
         ("`disk`", table.disk.is_some(), kind == Restart || (kind == Kill && table.lasts.is_some())),
         ("`others` and `one_way`", table.others.is_some() || table.one_way.is_some(), kind == Partition),
         ("`links` and link conditions", table.links.is_some() || degrades, kind == Degrade),
         ("`seconds`", table.seconds.is_some(), kind == ClockStep),
         ("`cpu_share`", table.cpu_share.is_some(), kind == Starve),
+        ("`group`", table.group.is_some(), kind == Regroup),
         ("`stream`", table.stream.is_some(), kind == RestartLog),
         ("`nodes` and `stagger`", table.nodes.is_some() || table.stagger.is_some(), kind != RestartLog),
     ];
@@ -119,6 +123,15 @@ fn actions(
             (Action::RestartLog { stream: scenario.find_stream(stream)? }, None)
         }
         FaultKind::ApplyTopology => (Action::ApplyTopology { node: nodes[0].clone() }, None),
+        FaultKind::Regroup => {
+            let group = table.group.clone().ok_or("give the `group` that they join or leave")?;
+            if !scenario.nodes.iter().any(|node| node.groups.contains(&group)) {
+                return Err(format!("no group is named {group:?}"));
+            }
+            nodes.iter().try_for_each(|node| scenario.find_node(node, Some(Role::Receiver)).map(drop))?;
+            let change = Action::Regroup { group, nodes };
+            (change.clone(), Some(change))
+        }
         FaultKind::RotateKey => (Action::RotateKey { node: nodes[0].clone() }, None),
     })
 }
@@ -160,7 +173,7 @@ fn degraded(
 }
 
 /// Whether a name is the pattern, in which one `*` stands for anything.
-fn matches(pattern: &str, name: &str) -> bool {
+pub(super) fn matches(pattern: &str, name: &str) -> bool {
     let (pattern, name) = (pattern.trim().to_lowercase(), name.to_lowercase());
     match pattern.split_once('*') {
         Some((head, tail)) => name.strip_prefix(head).is_some_and(|rest| rest.ends_with(tail)),

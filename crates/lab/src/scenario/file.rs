@@ -6,7 +6,7 @@ use rankcast_topology::{PlanKind, Resources, Role, draft::Capacity, text};
 use rankcast_wire::MAX_BATCH_BYTES;
 use serde::Deserialize;
 
-use super::{Arrivals, Bounds, Conditions, LieKind, SizeBand, SlowReader, Traffic};
+use super::{Arrivals, Audience, Bounds, Conditions, LieKind, SizeBand, SlowReader, Traffic};
 
 /// The latest time that a scenario may name: a day.
 pub const MAX_SECONDS: f64 = 86_400.0;
@@ -45,6 +45,8 @@ pub struct File {
     // loopback has no loss or delay of its own. Turn it on across a network that has them. See
     // journal/lab.md.
     pub real_links: bool,
+    pub addressed_only: Several<String>,
+    pub groups: BTreeMap<String, Several<String>>,
     pub generate: Option<Generate>,
     pub hosts: super::hosts::HostsTable,
     pub links: ConditionKeys,
@@ -235,6 +237,7 @@ shared_keys! {
         seconds: Option<f64>,
         cpu_share: Option<f64>,
         stream: Option<String>,
+        group: Option<String>,
     }
 }
 
@@ -247,6 +250,7 @@ shared_keys! {
         clump: u32,
         size: u32,
         sizes: Vec<SizeBand>,
+        audiences: Vec<Audience>,
         valid_for_ms: u32,
         confirm: bool,
     }
@@ -275,6 +279,7 @@ pub enum FaultKind {
     RestartLog,
     RotateKey,
     ApplyTopology,
+    Regroup,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -349,6 +354,7 @@ impl Default for Traffic {
             arrivals: Arrivals::Even,
             clump: 8,
             sizes,
+            audiences: Vec::new(),
             valid_for_ms: None,
             confirm: false,
         }
@@ -375,12 +381,15 @@ impl TrafficKeys {
             within("a band's max", band.max, band.min, MAX_BATCH_BYTES as u32)?;
             within("a band's weight", band.weight, 1e-9, 1e9)?;
         }
+        let audiences = self.audiences.as_ref().unwrap_or(&base.audiences).clone();
+        audiences.iter().try_for_each(Audience::check)?;
         Ok(Traffic {
             rates,
             declared_rate: self.declared_rate.or(base.declared_rate),
             arrivals: self.arrivals.unwrap_or(base.arrivals),
             clump: within("clump", self.clump.unwrap_or(base.clump), 1, 10_000)?,
             sizes,
+            audiences,
             valid_for_ms: self.valid_for_ms.or(base.valid_for_ms),
             confirm: self.confirm.unwrap_or(base.confirm),
         })

@@ -54,7 +54,7 @@ pub fn build(file: &File, scenario: &mut Scenario) -> Result<(), Mistake> {
     for node in &mut scenario.nodes {
         node.resources = file.roles.get(&node.role).copied().unwrap_or_default().under(node.resources);
     }
-    Ok(())
+    super::addresses::resolve(file, scenario)
 }
 
 impl Builder<'_> {

@@ -3,6 +3,7 @@
 //! A file and flags make a [`Recipe`]. With a seed, that becomes a [`Scenario`], in which nothing
 //! is left to choose.
 
+mod addresses;
 mod chaos;
 mod draw;
 mod faults;
@@ -17,6 +18,7 @@ mod recipe;
 #[cfg(test)]
 mod tests;
 
+pub use addresses::Audience;
 pub use draw::Kind as CampaignKind;
 pub use flags::Flags;
 pub use hosts::Hosts;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use rankcast_topology::{PlanKind, Resources, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Hosts, Liar};
+use super::{Audience, Hosts, Liar};
 
 /// Everything that a run does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +112,12 @@ pub struct NodeSpec {
     /// A receiver's subscribers beside its prompt one. They are its readers 1, 2 and so on.
     #[serde(default)]
     pub slow_readers: Vec<SlowReader>,
+    /// The groups that a receiver is in at first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// Whether a receiver takes only what is addressed to it.
+    #[serde(default)]
+    pub addressed_only: bool,
 }
 
 /// A subscriber to all of its receiver's streams, which is slow for a while and prompt otherwise.
@@ -148,6 +154,8 @@ impl NodeSpec {
             store_mb,
             resources,
             slow_readers,
+            groups: Vec::new(),
+            addressed_only: false,
         }
     }
 
@@ -237,6 +245,9 @@ pub struct Traffic {
     pub clump: u32,
     /// Their sizes.
     pub sizes: Vec<SizeBand>,
+    /// Whom they are for. With none, all are for everyone.
+    #[serde(default)]
+    pub audiences: Vec<Audience>,
     /// The age past which a batch is stale.
     pub valid_for_ms: Option<u32>,
     /// Whether the publisher waits for every receiver's receipt of each batch.
@@ -248,6 +259,13 @@ pub struct Traffic {
 impl Traffic {
     /// The mean size of a batch.
     pub fn mean_size(&self) -> f64 {
+        let sizes = self.audiences.iter().map(|it| it.weight * it.size.map_or(self.band_size(), f64::from));
+        let total: f64 = self.audiences.iter().map(|it| it.weight).sum();
+        if total == 0.0 { self.band_size() } else { sizes.sum::<f64>() / total }
+    }
+
+    /// The same for a batch whose audience has no size of its own.
+    pub(super) fn band_size(&self) -> f64 {
         let weighted = self.sizes.iter().map(|band| band.weight * f64::from(band.min + band.max) / 2.0);
         weighted.sum::<f64>() / self.sizes.iter().map(|band| band.weight).sum::<f64>()
     }
@@ -333,6 +351,8 @@ pub enum Action {
     RotateKey { node: String },
     /// An operator hands a node the next version, in which nothing else has changed.
     ApplyTopology { node: String },
+    /// An operator takes those of these receivers out of a group that are in it, and puts the others in.
+    Regroup { group: String, nodes: Vec<String> },
 }
 
 /// What a restarted node finds on its disk.

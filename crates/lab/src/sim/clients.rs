@@ -94,6 +94,8 @@ pub struct Clients {
     dead: Vec<NodeId>,
     /// The history of each reader's position.
     histories: BTreeMap<Reader, History>,
+    /// That of its position after the beginning or the gap that comes next.
+    next_histories: BTreeMap<Reader, History>,
 }
 
 /// A scenario's streams keep their order in its topology.
@@ -147,6 +149,7 @@ impl Clients {
             credits: BTreeMap::new(),
             dead: Vec::new(),
             histories: BTreeMap::new(),
+            next_histories: BTreeMap::new(),
         }
     }
 
@@ -200,7 +203,7 @@ impl Clients {
                 epoch: None,
                 made: None,
                 valid_for_ms,
-                to: Default::default(),
+                to: due.to,
                 payload,
             });
         }
@@ -319,14 +322,11 @@ impl Clients {
             (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) => {
                 return self.delivered(stage, (node, stream, reader), ticket, delivery);
             }
-            (
-                _,
-                Answer::Ties(_)
-                | Answer::ClockLost
-                | Answer::Cancelled { .. }
-                | Answer::Outlived(_)
-                | Answer::History(_),
-            ) => {
+            (&Errand::Subscribe { stream, reader }, &Answer::History(history)) => {
+                self.next_histories.insert((node, stream, reader), history);
+                return;
+            }
+            (_, Answer::Ties(_) | Answer::ClockLost | Answer::Cancelled { .. } | Answer::Outlived(_)) => {
                 return;
             }
             _ => {}
@@ -335,6 +335,17 @@ impl Clients {
         match (errand, answer) {
             (Errand::Publish { stream, request }, Answer::Outcome(Outcome::Committed(seq))) => {
                 self.acknowledged(stage, stream, request, seq);
+            }
+            (Errand::Publish { stream, request }, Answer::Addressed(seq, to)) => {
+                let (at, mesh) = (stage.now(), stage.deployment.mesh());
+                let receivers = to.receivers(mesh).filter(|_| mesh.version > 1);
+                if let Some(receivers) =
+                    receivers.map(|all| all.into_iter().map(|it| mesh.node_name(it)).collect())
+                {
+                    stage
+                        .published(stream, Stamped { at, what: Published::Addressed { request, receivers } });
+                }
+                self.acknowledged(stage, stream, request, Some(seq));
             }
             // Nobody else uses the publisher's id, so the number is enough.
             (Errand::Publish { stream, request }, Answer::Outcome(Outcome::Unchecked)) => {
@@ -357,6 +368,7 @@ impl Clients {
 
     fn delivered(&mut self, stage: &mut Stage, who: Reader, ticket: Ticket, delivery: &Delivery) {
         let ((node, stream, reader), now, zero) = (who, stage.now(), stage.records.manifest.zero);
+        let told = self.next_histories.remove(&who);
         match delivery {
             Delivery::State(state) => return self.states.report(now, who, *state),
             Delivery::Begin(_) => self.states.begin(who),
@@ -367,6 +379,9 @@ impl Clients {
                     zero + micros(reading.ready)
                 });
                 self.credits.entry((read, node, ticket)).or_insert((stream, 0)).1 += 1;
+            }
+            Delivery::Gap { cause: GapCause::Passed, .. } => {
+                _ = self.histories.insert(who, told.unwrap_or(0))
             }
             Delivery::Gap { .. } => drop(self.histories.remove(&who)),
         }
@@ -415,8 +430,8 @@ pub fn got(delivery: &Delivery) -> Got {
         Delivery::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
-        Delivery::Gap { cause: GapCause::Passed, .. } => {
-            Got::Broken { cause: "it passed a batch that was for all".into() }
+        Delivery::Gap { seqs, cause: GapCause::Passed, .. } => {
+            Got::Passed { first: seqs.start, next: seqs.end }
         }
         Delivery::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
         Delivery::State(StreamState::Live) => Got::Live,

@@ -78,7 +78,7 @@ impl Confirming {
             let wait = Wait {
                 seq: batch.seq,
                 who: batch.lacking.clone(),
-                is_for_all: false,
+                is_for_all: Arc::ptr_eq(&batch.lacking, &self.everyone),
                 beside_all: [].into(),
                 sent_to: None,
                 taken_by: None,

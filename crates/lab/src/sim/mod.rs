@@ -282,6 +282,10 @@ impl<'a> Simulation<'a> {
                 stage.deployment.sign()?;
                 self.clients.apply_topology(stage, &[id]);
             }
+            (Effect::Regroup { group, nodes }, _) => {
+                let audience = stage.deployment.regroup(group, nodes)?;
+                self.clients.apply_topology(stage, &audience);
+            }
             (Effect::RestartLog { stream }, _) => {
                 let audience = stage.deployment.restart_log(stream)?;
                 self.clients.apply_topology(stage, &audience);

@@ -1,5 +1,6 @@
 //! Each rule, broken by a doctored record. The clean records are made by hand, not by the product.
 
+mod addressees;
 mod receipts;
 mod recovery;
 mod streaks;
@@ -49,7 +50,7 @@ fn clean_run(scenario: &str) -> Records {
     let (mut published, mut received) = (Vec::new(), vec![got(-1.0, Got::Begin { seq: 1 })]);
     for due in Load::new(&manifest, &manifest.scenario.streams[0]) {
         let (offered, seq) = (due.make().1, due.request);
-        let Published::Offered { request, len, hash } = offered.what else { unreachable!() };
+        let Published::Offered { request, len, hash, .. } = offered.what else { unreachable!() };
         let batch = Got::Batch { seq, request, len, hash, age: Some(20_000), stale: false };
         published.push(offered);
         published

@@ -93,7 +93,7 @@ impl Case {
             Manifest { zero: 0, simulated: false, memory_backed: false, scenario: scenario.clone() };
         let mut records = Records { end: micros(200.0), ..Records::new(manifest) };
         let published = (1..=BATCHES).flat_map(|request| {
-            let offered = Published::Offered { request, len: 48_000, hash: request };
+            let offered = Published::Offered { request, len: 48_000, hash: request, to: Vec::new() };
             [offered, Published::Acknowledged { request, seq: Some(request) }]
                 .map(|line| at(sent(request), line))
         });
