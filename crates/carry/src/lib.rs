@@ -4,6 +4,7 @@
 //! [`Outbox`](rankcast_wire::Outbox). Spare packets or top-ups cover loss, decoding
 //! covers errors, and a [`Collector`] reports whatever is left, so that it can be repaired.
 
+mod addressed;
 mod collector;
 mod feed;
 mod flights;
@@ -18,6 +19,7 @@ mod sender;
 mod tally;
 mod top_up;
 
+pub use addressed::ExtractParcel;
 pub use collector::{Collected, Collector};
 pub use feed::{Decline, Word};
 pub use format::{FRAME_HEAD_BYTES, Framing, Label, Packet, Parcel, Rejoiner};

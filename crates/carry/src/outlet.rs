@@ -9,6 +9,7 @@ use rankcast_topology::{Buffer, Hash, LinkId, NodeId, SecretKey};
 use rankcast_wire::{Budget, Identity, Outbox};
 
 use crate::{
+    addressed::Pusher,
     feed::{Need, Outbound},
     format::{Framing, Label, Packed, Serials, Sheet, Signal, ahead, pack},
     generations::Generations,
@@ -61,6 +62,7 @@ pub struct Outlet {
     pub former_key: Option<SecretKey>,
     pub feeds: Outbound,
     pub retained: Retained,
+    pub pusher: Pusher,
     pub serials: Serials,
     /// See [`UNSIGNED`].
     pub unsigned: Budget,
@@ -69,7 +71,7 @@ pub struct Outlet {
 impl Outlet {
     pub fn new(identity: &Identity) -> Self {
         let [a, b, c, d, ..] = identity.seed("emission serials");
-        let serials = Serials::new(u32::from_le_bytes([a, b, c, d]));
+        let start = u32::from_le_bytes([a, b, c, d]);
         let mut feeds = Outbound::default();
         feeds.longest = Some(identity.mesh.allowance_lasts(identity.node, Buffer::Offers));
         Self {
@@ -78,7 +80,8 @@ impl Outlet {
             former_key: None,
             feeds,
             retained: Retained::default(),
-            serials,
+            pusher: Pusher::new(start),
+            serials: Serials::new(start),
             unsigned: Budget::new(UNSIGNED.0, UNSIGNED.1),
         }
     }

@@ -10,7 +10,7 @@ use std::{
 use rankcast_plan::{BoundPlan, Feed, NARROW_K, StageId, TopUps, narrowness, tariff::Tariff};
 use rankcast_topology::{Code, LinkId, NodeId};
 
-use crate::feed::Dormant;
+use crate::{addressed::Children, feed::Dormant};
 
 /// What a plan asks of one node.
 #[derive(Debug)]
@@ -55,6 +55,8 @@ pub struct OwnStage {
     pub children: Vec<Feed>,
     /// Those of them that take packets ahead of their statement.
     pub cut_through: Vec<Feed>,
+    /// The children that take only what is addressed to them, which are not among those.
+    pub addressed: Children,
     /// The dormant feeds that it is the parent of.
     pub dormant: Vec<Dormant>,
 }
@@ -81,14 +83,17 @@ impl Route {
                 dormant.into_iter().map(|(feed, child)| Dormant::new(&plan, feed, child, &below)).collect();
             let cuts = |child| plan.plan.stage(child).is_some_and(|child| child.cuts_through(&plan.mesh));
             let cut_through = children.iter().filter(|(_, child)| cuts_through && child.is_some_and(cuts));
+            let cut_through = cut_through.map(|(feed, _)| feed.clone()).collect();
+            let mut children = Vec::from_iter(children.into_iter().map(|(feed, _)| feed));
             stages.push(OwnStage {
                 id,
                 feeds: feeds.len()..feeds.len() + stage.feeds.len(),
                 need: usize::from(stage.need).clamp(1, plan.mesh.code.n()),
                 wait: micros(stage.wait_us),
                 width: stage.width,
-                cut_through: cut_through.map(|(feed, _)| feed.clone()).collect(),
-                children: children.into_iter().map(|(feed, _)| feed).collect(),
+                cut_through,
+                addressed: Children::take_from(&mut children, node, &plan),
+                children,
                 dormant,
             });
             feeds.extend_from_slice(&stage.feeds);

@@ -127,6 +127,12 @@ impl Sender {
         self.is_stuck = false;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
         self.review(out);
+        if !stage.addressed.wanted(flight.header()).is_empty() {
+            let (terms, Outlet { pusher, key, .. }) =
+                (Terms::new(flight.header().clone(), plan.clone())?, &mut self.outlet);
+            let generations = Vec::from_iter(flight.generations());
+            pusher.push((&terms, stage.id, key), &stage.addressed, &generations, &Default::default(), out);
+        }
         if !self.has_children(&route) {
             return Some(());
         }

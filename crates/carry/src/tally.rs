@@ -70,10 +70,20 @@ impl Tallies {
 
     pub(crate) fn add_false(&mut self, terms: &Terms, feed: &Feed, packets: usize, out: &mut Outbox) {
         if let Some(link) = feed.link.filter(|_| packets > 0) {
-            let tally = self.links.entry(link).or_default();
-            tally.false_packets += packets as u64;
-            tally.false_key = terms.key(feed.parent);
-            out.count(Counter::FalsePackets, packets as u64);
+            self.add_false_on(link, terms.key(feed.parent), packets, out);
         }
+    }
+
+    /// Counts false packets that came over a link, sealed under this key.
+    pub(crate) fn add_false_on(
+        &mut self,
+        link: LinkId,
+        key: Option<PublicKey>,
+        packets: usize,
+        out: &mut Outbox,
+    ) {
+        let tally = self.links.entry(link).or_default();
+        (tally.false_packets, tally.false_key) = (tally.false_packets + packets as u64, key);
+        out.count(Counter::FalsePackets, packets as u64);
     }
 }

@@ -44,6 +44,7 @@ mod mix;
 mod rank;
 mod scratch;
 mod shape;
+pub mod short;
 mod span;
 
 pub use audit::{ErrorSpaces, Truth};

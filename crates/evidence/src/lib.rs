@@ -9,6 +9,7 @@ mod audit;
 mod copy;
 #[cfg(feature = "craft")]
 pub mod craft;
+mod extract;
 pub mod fetch;
 mod leaves;
 mod live;
@@ -23,6 +24,7 @@ pub use audit::{
     Arrival, Auditor, Finding, Job, MAX_SIGHTED_LINKS, Sighting, Tainted, TrailAuditor, Verdict, narrow,
 };
 pub use copy::Copied;
+pub use extract::{Extract, SignedExtracts};
 pub use fetch::{Sent, Witness};
 pub use leaves::emission_root;
 pub use live::{Emission, Emitter, Flaw, Intake, Mix, Tentative, Trail, Voucher};

@@ -18,7 +18,11 @@ pub fn idle_links<'a>(
         for stage in route.stages.iter().rev() {
             let feeds = Feed::usual(&route.feeds[stage.feeds.clone()]);
             let is_idle = |child: &Feed| child.link.map_or_else(|| !busy.contains(&child), &unwanted);
-            if stage.children.iter().all(is_idle) { idle.extend(feeds) } else { busy.extend(feeds) }
+            if stage.children.iter().all(is_idle) && stage.addressed.links().all(&unwanted) {
+                idle.extend(feeds)
+            } else {
+                busy.extend(feeds)
+            }
         }
     }
     let links = |feeds: Vec<&Feed>| BTreeSet::from_iter(feeds.into_iter().filter_map(|feed| feed.link));

@@ -6,6 +6,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use rankcast_codec::erasure::{self, MAX_DATA};
 use rankcast_topology::encode;
+use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{
@@ -30,11 +31,14 @@ pub enum Part {
     Label = 1,
     /// A preview's roots, of which the head's index says how many there are.
     Roots = 2,
+    /// An [`ExtractParcel`](crate::ExtractParcel), which has no label.
+    Extracts = 3,
 }
 
 impl Part {
     pub fn of(head: Head) -> Option<Self> {
-        let part = [Self::Manifest, Self::Label, Self::Roots].get(usize::from(head.generation));
+        let part =
+            [Self::Manifest, Self::Label, Self::Roots, Self::Extracts].get(usize::from(head.generation));
         part.copied().filter(|_| head.kind == Kind::Manifest)
     }
 }
@@ -50,7 +54,7 @@ pub fn cheapest_frame(len: usize, framing: Framing) -> usize {
 /// The manifest's frames, which are as long as `frame_len` says for its length. The first starts with the label.
 pub fn frames(
     (serial, part): (u32, Part),
-    label: &Label,
+    label: &impl Serialize,
     voucher: &[u8],
     frame_len: impl FnOnce(usize) -> usize,
     framing: Framing,
@@ -213,7 +217,8 @@ impl Shards {
         Some(manifest)
     }
 
-    fn into_manifest(mut self) -> Option<Vec<u8>> {
+    /// Its bytes, once it is whole.
+    pub fn into_manifest(mut self) -> Option<Vec<u8>> {
         if self.in_turn * self.shard_len < self.len {
             return self.join();
         }

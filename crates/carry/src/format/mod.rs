@@ -8,7 +8,7 @@
 //! A relay may send a large flight's first generations ahead of the manifest, with a *preview*.
 
 mod frame;
-mod manifest;
+pub(crate) mod manifest;
 mod notice;
 mod pack;
 mod parcel;
@@ -19,7 +19,7 @@ mod unpack;
 
 pub use frame::FRAME_HEAD_BYTES;
 pub(crate) use frame::{Frame, Head, Kind};
-pub(crate) use manifest::Evidence;
+pub(crate) use manifest::{Evidence, Part, Shards};
 pub(crate) use notice::Signal;
 pub use pack::Framing;
 pub(crate) use pack::{Draft, Packed, Sheet, pack};

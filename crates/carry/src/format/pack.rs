@@ -32,6 +32,11 @@ impl Framing {
         Self { max_frame: link.max_frame() as u16, loss: (!feed.has_top_ups()).then_some(feed.loss) }
     }
 
+    /// The framing of a feed that has no top-ups.
+    pub fn with_parity(link: &Link, loss: Loss) -> Self {
+        Self { max_frame: link.max_frame() as u16, loss: Some(loss) }
+    }
+
     /// The longest frame.
     pub fn max_frame(self) -> u16 {
         self.max_frame
@@ -183,7 +188,7 @@ pub struct Packed {
 }
 
 impl Packed {
-    pub(super) fn bytes(frames: &[Bytes]) -> u64 {
+    pub fn bytes(frames: &[Bytes]) -> u64 {
         frames.iter().map(|frame| frame.len() as u64).sum()
     }
 

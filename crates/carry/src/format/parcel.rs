@@ -165,7 +165,7 @@ impl Rejoiner {
             let Some(head) = frames.first().and_then(|frame| Head::parse(frame)) else { return true };
             let parcel = (head.serial, *link);
             match Part::of(head) {
-                None => {}
+                None | Some(Part::Extracts) => {}
                 Some(Part::Manifest) => drop(frames.splice(..0, self.0.remove(&parcel).unwrap_or_default())),
                 Some(Part::Label | Part::Roots) => {
                     let packets = frames.drain(..).filter(|frame| !Parcel::is_manifest(frame));

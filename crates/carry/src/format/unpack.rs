@@ -55,6 +55,7 @@ impl Unpacker {
                 Part::Manifest => self.shards.insert(frame)?,
                 Part::Label => self.preview.get_or_insert_default().label.insert(frame)?,
                 Part::Roots => self.preview.get_or_insert_default().add_roots(frame)?,
+                Part::Extracts => return None,
             },
             (_, Some(contents)) if contents.previewed.is_some() => {
                 let preview = self.preview.get_or_insert_default();

@@ -21,7 +21,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
-use rankcast_topology::{Buffer, Format, Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
+use rankcast_topology::{Buffer, Format, Hash, LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Verified};
 use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, first_of_era, flow::FeedEnd};
 
 pub use self::window::FlightId;
@@ -449,6 +449,11 @@ impl Gate {
     /// The terms and route of a flight whose packets have just passed.
     pub fn flight(&mut self, header: &Hash) -> Option<(Terms, Arc<Route>)> {
         self.window.get(header).map(|fresh| (fresh.terms.clone(), Arc::clone(&fresh.route)))
+    }
+
+    /// The terms of any flight whose plan it holds.
+    pub fn terms(&self, header: &Verified<FlightHeader>) -> Option<Terms> {
+        Terms::new(header.clone(), self.window.route(header.plan)?.plan.clone())
     }
 
     /// Keeps the trail of a parcel that has passed, and that nothing here needs any more.

@@ -122,6 +122,12 @@ impl Window {
         serving.flat_map(|(_, rota)| rota.turns.values()).map(|plan| &*plan.route)
     }
 
+    /// The route of a plan, whether that still serves or not.
+    pub fn route(&self, plan: Hash) -> Option<&Route> {
+        let mut routes = self.rotas.values().flat_map(|rota| rota.turns.values()).map(|held| &*held.route);
+        routes.find(|route| route.plan.plan.hash() == plan)
+    }
+
     pub fn get(&mut self, header: &Hash) -> Option<&mut Fresh> {
         self.fresh.get_mut(header)
     }

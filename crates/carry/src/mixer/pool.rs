@@ -43,6 +43,8 @@ pub struct Pool {
     /// for another's flow, which some receiver may need.
     flows: Vec<(usize, usize)>,
     extra: Extra,
+    /// Whether the stage will decode its packets, for children that take batches in their place.
+    pub is_copied: bool,
     n: usize,
     packet_len: usize,
     packets: usize,
@@ -53,7 +55,7 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(terms: &Terms, shape: Shape, stage: &OwnStage, feeds: &[Feed]) -> Self {
+    pub fn new(terms: &Terms, shape: Shape, stage: &OwnStage, feeds: &[Feed], is_copied: bool) -> Self {
         let flows = stage.feeds.clone().map(|feed| (feed, feeds[feed].flow.into()));
         let (rank, packet_len) = (Rank::new(shape.n), shape.packet_len());
         let extra = if terms.decodes(stage.id) {
@@ -65,6 +67,7 @@ impl Pool {
         };
         Self {
             extra,
+            is_copied,
             n: shape.n,
             intakes: SmallVec::new(),
             mixed: None,
@@ -115,7 +118,7 @@ impl Pool {
         parent: (usize, Hash),
         packets: &[Packet],
     ) -> bool {
-        let is_plain = self.need == self.n && matches!(self.extra, Extra::Nothing) && !stage.1.sends_copies();
+        let is_plain = self.need == self.n && matches!(self.extra, Extra::Nothing) && !self.is_copied;
         if is_plain && self.tentative.is_none() && self.intakes.is_empty() {
             self.tentative = premix(stage, generation, parent, packets);
         }
@@ -245,7 +248,7 @@ impl Pool {
     /// Mixes now if it can, while the packets are in the cache, and lets go of them. With several parents it waits, as one's
     /// trail may yet prove forged, and the others' packets would be needed again.
     pub fn mix_early(&mut self, terms: &Terms, stage: &OwnStage, generation: u8) {
-        let decodes = terms.decodes(stage.id) || stage.sends_copies();
+        let decodes = terms.decodes(stage.id) || self.is_copied;
         if self.mixed.is_none() && self.intakes.len() == 1 && self.is_full() && !decodes {
             self.mixed = self.mix(terms, stage, generation);
             self.intakes[0].1.release();

@@ -38,7 +38,7 @@ impl Default for Standby {
 
 impl Standby {
     pub fn parks(&mut self, terms: &Terms, route: &Route, now: Time) -> bool {
-        matches!(&route.stages[..], [stage] if stage.children.is_empty())
+        matches!(&route.stages[..], [stage] if stage.children.is_empty() && stage.addressed.wanted(terms.header()).is_empty())
             && Feed::usual(&route.feeds).map(|feed| feed.packets.len() >= terms.header().code.n()).eq([true])
             && self.wary_until <= now
             && !self.samples.take(now, terms.header().generations.len() as u64)

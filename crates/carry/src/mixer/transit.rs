@@ -63,7 +63,9 @@ impl Transit {
     pub fn new(terms: Terms, route: Arc<Route>, progress: Progress, parks: bool) -> Self {
         let shapes = || (0..Generations::MOST).map_while(|generation| terms.shape(generation));
         let pools = |stage: &OwnStage| {
-            shapes().map(|shape| Some(Pool::new(&terms, shape, stage, &route.feeds))).collect()
+            let (all, some) = (stage.sends_copies(), stage.addressed.wanted(terms.header()));
+            let pool = |(shape, at)| Some(Pool::new(&terms, shape, stage, &route.feeds, all || some.has(at)));
+            shapes().zip(0..).map(pool).collect()
         };
         Self {
             pools: route.stages.iter().map(pools).collect(),
@@ -311,18 +313,17 @@ impl Transit {
         generations: Generations,
         relay: &mut Relay,
     ) -> Option<(Emitted, Generations)> {
-        let Relay { outlet, decoding, sampling, noticed, out, .. } = relay;
+        let Relay { outlet, decoding, sampling, noticed, down, out, .. } = relay;
         let plan = &self.route.stages[stage];
         let (mut drafts, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
         let mut keys = [&outlet.key].into_iter().chain(&outlet.former_key);
         let (mut emitter, key) =
             keys.find_map(|key| Some((Emitter::new(&self.terms, plan.id, key)?, key)))?;
-        let (is_copied, mut copies) = (plan.sends_copies(), Vec::new());
+        let mut copies = Vec::new();
         // What was tallied while it was parked has been found clean.
-        let inspects = (is_copied || ends_lies(plan, &self.route) && self.tallied.is_empty())
-            && !self.terms.decodes(plan.id);
-        let mut note = |batch: Generation, rank| {
-            copies.extend(is_copied.then(|| (batch.index() as u8, batch.payload().clone())));
+        let inspects = ends_lies(plan, &self.route) && self.tallied.is_empty();
+        let mut note = |batch: Generation, rank, is_copied: bool| {
+            copies.extend(is_copied.then(|| batch.clone()));
             if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
                 let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
                 noticed.tainted.push(Tainted { terms, batch, rank, trails });
@@ -333,10 +334,11 @@ impl Transit {
             let decoded =
                 self.terms.decodes(plan.id).then(|| decoding.decode(&self.terms, generation, pool, out));
             let Some(Decoded { batch, rank, coded }) = decoded.flatten() else {
-                if inspects
+                if (inspects || pool.is_copied)
+                    && !self.terms.decodes(plan.id)
                     && let Ok((batch, rank)) = sampling.decode(&self.terms, generation, pool.packets())
                 {
-                    note(batch, rank);
+                    note(batch, rank, pool.is_copied);
                 }
                 if let Some((draft, mix)) = pool.mix(&self.terms, plan, generation)
                     && emitter.add(mix)
@@ -348,11 +350,16 @@ impl Transit {
             let mix = |packets: &mut [u8], stride| emitter.mix_source(generation, coded, packets, stride);
             drafts.push((generation, Draft::new((plan.width, pool.packet_len()), mix).0));
             whole.push(generation);
-            note(batch, rank);
+            note(batch, rank, pool.is_copied);
+        }
+        if !copies.is_empty() && !plan.addressed.is_empty() {
+            outlet.pusher.push((&self.terms, plan.id, key), &plan.addressed, &copies, down, out);
         }
         let emission = emitter.sign()?;
-        let copy =
-            (!copies.is_empty()).then(|| PlainCopy::sign((self.terms.header().hash(), plan.id), copies, key));
+        let copy = (!copies.is_empty() && plan.sends_copies()).then(|| {
+            let copies = copies.iter().map(|batch| (batch.index() as u8, batch.payload().clone()));
+            PlainCopy::sign((self.terms.header().hash(), plan.id), copies.collect(), key)
+        });
         let ahead = self.cut_through[stage].finish(emission.statement());
         outlet.unsigned.credit(ahead.is_some().into());
         let next = || outlet.serials.next(self.route.plan.plan.turn.place, stage);

@@ -12,8 +12,8 @@ use rankcast_wire::{FlightHeader, Generation, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claim, Inadmissible, Input, Statement, Terms, admissible, admissible::well_formed, leaves::Opening,
-    step::Step,
+    Claim, Inadmissible, Input, Statement, Terms, admissible, admissible::well_formed, extract,
+    leaves::Opening, plain, step::Step,
 };
 
 /// A relay's signed statement, and enough of what it cites to show that it is a lie.
@@ -26,7 +26,7 @@ pub struct Proof {
     /// The statements that it lists, unless it is inadmissible whatever they say.
     pub parents: Vec<Signed<Statement>>,
     /// For an admissible statement: the generation with a false root, and each of its inputs. For one
-    /// with no inputs, the true batch stands in the place of a single input's packets.
+    /// with no inputs, the true batch stands in the place of a single input's packets. So does a false [`crate::Extract`].
     pub replay: Option<(u8, Vec<Cited>)>,
 }
 
@@ -122,8 +122,8 @@ impl Proof {
         let (generation, offence) = if claim.is_genuine() {
             self.offence(claim.statement(), terms)?
         } else {
-            let spoiled = crate::plain::judge(&self.statement, terms).ok_or(Unproven::Statement)?;
-            (spoiled.ok_or(Unproven::Honest)?, Offence::FalseCopy)
+            let spoiled = plain::judge(&self.statement, terms).or_else(|| extract::judge(self, terms));
+            (spoiled.ok_or(Unproven::Statement)?.ok_or(Unproven::Honest)?, Offence::FalseCopy)
         };
         let (stream, seq) = (terms.header().stream, terms.header().seqs_of(generation).start);
         Ok(Conviction { node, key: claim.key(), stream, seq, offence })

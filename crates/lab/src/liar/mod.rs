@@ -5,6 +5,7 @@ mod choice;
 mod confess;
 mod copies;
 mod errors;
+mod extracts;
 mod parcels;
 mod repairs;
 mod top_ups;
@@ -152,6 +153,7 @@ impl Machine for Lying {
             withhold::drop_data(&self.relay, stream, &mut out.io.actions);
             self.words.say(&self.relay, stream, &mut out.io);
             self.parcels.rewrite(&self.relay, &mut self.choices, &mut self.confessions, out);
+            extracts::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);
             repairs::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);
         }
         self.top_ups.keep(&self.relay, &out.io);

@@ -369,7 +369,7 @@ fn are_twins(relay: &Relay, one: (LinkId, &[Bytes]), other: (LinkId, &[Bytes])) 
         && is_victim(one.0).eq(is_victim(other.0))
 }
 
-fn alters_packets(script: &Script) -> bool {
+pub fn alters_packets(script: &Script) -> bool {
     !matches!(script.liar.kind, LieKind::Repair | LieKind::Delay | LieKind::Drop | LieKind::FalseWord)
 }
 

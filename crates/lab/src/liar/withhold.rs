@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use rankcast_carry::Parcel;
+use rankcast_carry::{ExtractParcel, Parcel};
 use rankcast_order::{frames::join, message::RepairMessage};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Action, Outbox, Seq, Time, Topic, decode};
@@ -38,7 +38,10 @@ fn flight(action: &Action) -> Option<Seq> {
     let header = match action {
         Action::Frames { frames, .. } => match join(frames) {
             Some(joined) => repair(&joined.bytes)?,
-            None => Parcel::parse(frames)?.label.header,
+            None => match ExtractParcel::parse(frames) {
+                Some(parcel) => parcel.signed.header,
+                None => Parcel::parse(frames)?.label.header,
+            },
         },
         Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,
         _ => return None,

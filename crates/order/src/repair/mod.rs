@@ -12,7 +12,6 @@ mod parcel;
 mod parent;
 mod part;
 mod referrals;
-mod short;
 mod supply;
 mod want;
 

@@ -45,6 +45,7 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
                 Truth::new(shape, &batch[..len]).packets().map(|packet| packet.to_vec()).collect()
             }
             Body::Retired1(never) | Body::Retired2(never) => match *never {},
+            Body::Extract(_) => return None,
             Body::Vouched { packets: all, .. } => {
                 all.chunks(shape.packet_len()).map(<[u8]>::to_vec).collect()
             }

@@ -122,8 +122,9 @@ impl Statement {
             class: want.class,
             life_ms: life_until(want.until, now).as_millis() as u16,
         };
+        let (coded, extracts) = (self.is_coded(), routes.mesh.addressed_only(routes.node).is_some());
         let cursor =
-            Cursor { holes: holes.iter().map(hole).collect(), acks: self.acks, coded: self.is_coded(), busy };
+            Cursor { holes: holes.iter().map(hole).collect(), acks: self.acks, coded, busy, extracts };
         let mut told =
             RangeMap::from_iter(holes.into_iter().map(|hole| (hole.seqs, (hole.class, hole.until))));
         if routes.mesh.format >= Format::Seven {

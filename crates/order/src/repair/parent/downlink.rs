@@ -19,7 +19,7 @@ use crate::{
         held::Held,
         keyed::{self, Keys},
         parcel::{Form, Packer},
-        want::{CARRIAGE_LIFE, Meter, Want, count},
+        want::{CARRIAGE_LIFE, Meter, Want, count, overlap},
     },
     routes::{CATCH_UP, Peer, Routes},
     store::{Store, Stored},
@@ -40,6 +40,7 @@ pub(super) struct Downlink {
     /// What it wants and has not been sent, in its order.
     pub holes: Vec<Want>,
     coded: bool,
+    extracts: bool,
     unacked: Unacked,
     /// The batches that it may draw, and how many a second that was made for.
     quota: (Budget, u64),
@@ -70,6 +71,7 @@ impl Downlink {
             dialect: Dialect::Cursor { busy: false },
             holes: Vec::new(),
             coded: false,
+            extracts: false,
             unacked: Unacked::default(),
             quota: (Budget::new(1.0, 0), 0),
             served: Meter::default(),
@@ -114,6 +116,7 @@ impl Downlink {
             seqs: hole.seqs,
         }));
         (self.dialect, self.coded, self.due) = (Dialect::Cursor { busy: cursor.busy }, cursor.coded, None);
+        self.extracts = cursor.extracts;
         let lacks = RangeSet::from_iter(self.holes.iter().map(|hole| hole.seqs.clone()));
         for track in self.unacked.settle(
             cursor.acks,
@@ -143,7 +146,7 @@ impl Downlink {
             Dialect::Keys(keys) => keys,
             Dialect::Cursor { .. } => Keys::default(),
         };
-        (self.coded, self.unacked) = (ask.coded, Unacked::default());
+        (self.coded, self.extracts, self.unacked) = (ask.coded, false, Unacked::default());
         keys.take(self.link, ask, framed, routes, out);
         (self.holes, self.dialect) = (keys.holes(), Dialect::Keys(keys));
     }
@@ -207,9 +210,12 @@ impl Downlink {
             } else {
                 Priority::Backlog
             };
-            while let Some(seq) =
-                next_answer(pass.store, seqs.clone(), parts && class != Class::Ahead, self.link)
-            {
+            while let Some(seq) = next_answer(
+                pass.store,
+                seqs.clone(),
+                parts && class != Class::Ahead && !self.extracts,
+                self.link,
+            ) {
                 if let Some(run) = sent.get(&seq) {
                     seqs.start = Range::<Seq>::clone(run).end;
                     continue;
@@ -289,6 +295,9 @@ impl Downlink {
             Held::Part(packets, sent) => {
                 sent.push(self.link);
                 (packets.seqs(), pass.packer.part(packets, form))
+            }
+            Held::Whole(whole) if self.extracts => {
+                pass.packer.extracts(whole, overlap(&seqs, &whole.seqs()), pass.routes.mesh.code.k, form)
             }
             Held::Whole(first) => {
                 let first = first.clone();

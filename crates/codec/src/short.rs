@@ -1,8 +1,9 @@
-//! [`Body::Short`](crate::message::Body::Short): a source's packets, without what both ends know.
+//! The short form of an encoder's packets, without what both ends know: their coefficients, and the payloads that are all padding.
+//! So it is the batch, padded to whole payloads, and then the 2t payloads of parity.
 //!
 //! What is left out cannot be wrong, so errors of rank t in the rest are errors of rank t at most in the whole.
 
-use rankcast_codec::Shape;
+use crate::{Encoder, Shape};
 
 /// The packets whose payloads are sent: those that hold some of a batch of `len` bytes, and those of parity.
 fn sent(shape: Shape, len: usize) -> impl Iterator<Item = usize> {
@@ -10,18 +11,25 @@ fn sent(shape: Shape, len: usize) -> impl Iterator<Item = usize> {
 }
 
 /// The bytes that are sent for a batch of `len`.
-pub(super) fn len(shape: Shape, len: usize) -> usize {
+pub fn len(shape: Shape, len: usize) -> usize {
     sent(shape, len).count() * shape.payload_len()
 }
 
+/// Encodes a batch that fits the shape.
+pub fn encode(encoder: &mut Encoder, shape: Shape, batch: &[u8]) -> Vec<u8> {
+    let mut packets = vec![0; shape.n * shape.packet_len()];
+    encoder.encode(shape, batch, &mut packets);
+    shorten(shape, batch.len(), &packets)
+}
+
 /// Takes the n packets that encode a batch of `len` bytes.
-pub(super) fn shorten(shape: Shape, len: usize, packets: &[u8]) -> Vec<u8> {
+fn shorten(shape: Shape, len: usize, packets: &[u8]) -> Vec<u8> {
     let payload = |packet| &packets[packet * shape.packet_len() + shape.n..][..shape.payload_len()];
     Vec::from_iter(sent(shape, len).map(payload)).concat()
 }
 
 /// Gives the n packets back. Payloads that are missing count as zeros, and so as errors.
-pub(super) fn restore(shape: Shape, len: usize, payloads: &[u8]) -> Vec<u8> {
+pub fn restore(shape: Shape, len: usize, payloads: &[u8]) -> Vec<u8> {
     let mut packets = vec![0; shape.n * shape.packet_len()];
     packets.chunks_mut(shape.packet_len()).enumerate().for_each(|(index, packet)| packet[index] = 1);
     for (packet, payload) in sent(shape, len).zip(payloads.chunks(shape.payload_len())) {
@@ -32,8 +40,6 @@ pub(super) fn restore(shape: Shape, len: usize, payloads: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use rankcast_codec::Encoder;
-
     use super::*;
 
     #[test]

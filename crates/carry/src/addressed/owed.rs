@@ -1,0 +1,97 @@
+//! What each uplink owes a receiver that takes only what is addressed to it: its own batches, as they turn up by any way.
+//!
+//! Only signed batches that are its own count, and each once. So no uplink can make another seem to withhold, or hide that it
+//! does so itself, by sending others' batches or old ones.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rankcast_topology::LinkId;
+use rankcast_wire::{Generation, Seq, Time};
+use smallvec::SmallVec;
+
+use crate::gate::Gate;
+
+/// Any older batch counts as seen.
+const REMEMBERED: usize = 4096;
+/// How long after another way an uplink may bring a batch, beside the time that it takes on a narrow line.
+const LATE: Duration = Duration::from_millis(250);
+/// What a batch takes on a line beside twice its length, as parity and evidence.
+const OVERHEAD_BYTES: usize = 4_000;
+
+#[derive(Debug)]
+struct Seen {
+    at: Time,
+    brought_by: SmallVec<[LinkId; 2]>,
+}
+
+#[derive(Debug, Default)]
+pub struct Owed {
+    seen: BTreeMap<Seq, Seen>,
+    forgotten_below: Seq,
+    /// For each uplink that the plans use: the first number that it owes, and how many batches it has owed since the last heartbeat.
+    uplinks: BTreeMap<LinkId, (Seq, u64)>,
+}
+
+impl Owed {
+    /// Notes true batches that a link has pushed, or that came by repair. Returns whether they may hold any news.
+    pub fn add(&mut self, batches: &Generation, link: Option<LinkId>, gate: &mut Gate, now: Time) -> bool {
+        let (mut is_news, mut came) = (false, 0);
+        let allowed = LATE + link.map_or(Duration::ZERO, |link| crossing(batches, link, gate));
+        for seq in batches.seqs() {
+            if !self.seen.contains_key(&seq) {
+                let is_own = batches.batch(seq).and_then(|batch| batch.is_for(gate.node, &gate.mesh));
+                is_news |= is_own != Some(false);
+                if is_own != Some(true) || seq < self.forgotten_below {
+                    continue;
+                }
+                self.uplinks.values_mut().for_each(|(from, owed)| *owed += u64::from(*from <= seq));
+            }
+            let seen = self.seen.entry(seq).or_insert(Seen { at: now, brought_by: SmallVec::new() });
+            if let Some(link) = link.filter(|link| !seen.brought_by.contains(link)) {
+                seen.brought_by.push(link);
+                let is_owed = self.uplinks.get(&link).is_some_and(|&(from, _)| from <= seq);
+                came += u64::from(is_owed && now.since(seen.at) <= allowed);
+            }
+        }
+        while self.seen.len() > REMEMBERED {
+            self.forgotten_below = self.seen.pop_first().map_or(0, |(seq, _)| seq + 1);
+        }
+        link.inspect(|&link| gate.tallies.links.entry(link).or_default().came += came);
+        is_news
+    }
+
+    /// At a heartbeat which says that the log reaches `next`, tallies what has been owed. An uplink that is new owes from there on.
+    pub fn committed(&mut self, next: Seq, gate: &mut Gate) {
+        let feeds = gate.newest_routes().flat_map(|route| &route.feeds).filter_map(|feed| feed.link);
+        let mut planned = BTreeSet::from_iter(feeds);
+        // While flights take turns among plans, only an uplink that all of them use owes every batch.
+        planned.retain(|&link| {
+            let uses = |route: &crate::route::Route| route.feeds.iter().any(|feed| feed.link == Some(link));
+            !gate.down.contains(&link) && gate.newest_routes().all(uses)
+        });
+        self.uplinks.retain(|link, _| planned.contains(link));
+        let mut most = 0;
+        for link in planned {
+            let owed = std::mem::take(&mut self.uplinks.entry(link).or_insert((next, 0)).1);
+            gate.tallies.links.entry(link).or_default().expected += owed;
+            most = owed.max(most);
+        }
+        gate.tallies.expected += most;
+        gate.tallies.enough += most;
+    }
+
+    /// A link came up or went down, so it owes nothing from before.
+    pub fn link(&mut self, link: LinkId) {
+        self.uplinks.remove(&link);
+    }
+}
+
+fn crossing(batches: &Generation, link: LinkId, gate: &Gate) -> Duration {
+    let Some(link) = gate.mesh.links.get(&link) else { return Duration::ZERO };
+    let bits = 8 * (2 * batches.payload().len() + OVERHEAD_BYTES);
+    let capacity = link.seen_from(gate.node).and_then(|(_, far)| far.capacity);
+    link.delay + Duration::from_secs_f64(capacity.map_or(0.0, |rate| bits as f64 / rate.max(1) as f64))
+}
