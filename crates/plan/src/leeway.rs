@@ -52,7 +52,9 @@ impl Leeway {
         let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
         let gap = |plan: &Plan| {
             let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
-            plan.feeds().any(Feed::has_copies).then(|| Duration::from_secs_f64(tariff.copy_gap()))
+            plan.full_feeds(topology)
+                .any(Feed::has_copies)
+                .then(|| Duration::from_secs_f64(tariff.copy_gap()))
         };
         Self {
             gap: plans.iter().filter_map(gap).max().unwrap_or_default(),
@@ -89,11 +91,12 @@ impl Room {
                     .0
                     .capacity
             };
-            plan.feeds().all(|feed| feed.link.is_none_or(|link| capacity(feed, link).is_some()))
+            plan.full_feeds(topology).all(|feed| feed.link.is_none_or(|link| capacity(feed, link).is_some()))
         };
         let overhead = |plan: &Plan| {
             // A large batch costs a feed of copies the most, beside a usual one.
-            let mut feeds = plan.feeds().filter(|feed| feed.has_copies()).chain(plan.feeds());
+            let mut feeds =
+                plan.full_feeds(topology).filter(|feed| feed.has_copies()).chain(plan.full_feeds(topology));
             let (link, feed) = feeds.find_map(|feed| Some((topology.links.get(&feed.link?)?, feed)))?;
             let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
             let tariff = if plans.iter().all(|plan| plan.suits_narrow_flights(topology)) {

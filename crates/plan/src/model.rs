@@ -204,7 +204,7 @@ impl Feed {
     }
 
     /// From topology format 7: whether its parent decodes, and sends signed copies of the batches in place of packets. No
-    /// other feed is without a spare.
+    /// other feed is without a spare. A receiver that takes only what is addressed to it gets copies of just that.
     pub fn has_copies(&self) -> bool {
         !self.is_dormant() && self.packets.len() == usize::from(self.flow)
     }
@@ -237,6 +237,12 @@ impl Plan {
     pub(crate) fn feeds(&self) -> impl Iterator<Item = &Feed> {
         let of_stages = self.stages.iter().flat_map(|stage| &stage.feeds);
         of_stages.chain(self.sinks.iter().flat_map(|sink| &sink.feeds))
+    }
+
+    /// The same without the feeds of receivers that take only what is addressed to them.
+    pub(crate) fn full_feeds(&self, topology: &Topology) -> impl Iterator<Item = &Feed> {
+        let sinks = self.sinks.iter().filter(|sink| topology.addressed_only(sink.node).is_none());
+        self.stages.iter().flat_map(|stage| &stage.feeds).chain(sinks.flat_map(|sink| &sink.feeds))
     }
 
     /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that

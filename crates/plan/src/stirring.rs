@@ -7,12 +7,12 @@ use rankcast_topology::Topology;
 
 use crate::{Feed, Sink, Stage, StageId};
 
-/// The stages from which every child takes the whole rank, and takes it from no other parent.
+/// The stages from which every child that takes packets takes the whole rank, and takes it from no other parent.
 pub(crate) fn stirrers(topology: &Topology, stages: &[Stage], sinks: &[Sink]) -> Vec<StageId> {
     let mut stirs = vec![true; stages.len()];
     for feeds in stages.iter().map(|stage| &stage.feeds).chain(sinks.iter().map(|sink| &sink.feeds)) {
         let is_sole = Feed::usual(feeds).count() == 1;
-        for feed in feeds {
+        for feed in feeds.iter().filter(|feed| !feed.has_copies()) {
             stirs[usize::from(feed.parent)] &= if feed.is_dormant() {
                 feed.packets.len() >= topology.code.n()
             } else {

@@ -1,7 +1,8 @@
 //! What a feed costs on the wire, every overhead counted.
 
 use rankcast_topology::{
-    BundledFlight, Format, Link, LinkId, MAX_BUNDLED_BYTES, NodeId, RECORD_BYTES, Stream, Topology,
+    BundledFlight, Code, Format, Link, LinkId, MAX_BUNDLED_BYTES, NodeId, OwnRate, RECORD_BYTES, Stream,
+    Topology,
 };
 
 use crate::{Feed, Loss, TopUps, cheapest_code, narrow::Scale};
@@ -29,6 +30,10 @@ const NARROW_PARITY: f64 = 3.0;
 const HALF_A_STEP: usize = 25;
 /// Under a plan with signed copies, flights are so many parts of `within_ms` apart, as each costs a line a header and parity.
 const COPY_GAP: f64 = 0.25;
+/// The bytes a second that a stream's heartbeats take on the line of a receiver that takes only what is addressed to it.
+const UPKEEP: f64 = 1_500.0;
+/// What a batch's addressees and counts add to a header.
+const ADDRESS: usize = 40;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
 /// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
@@ -47,6 +52,7 @@ pub struct Tariff {
     generations: usize,
     /// The code's n.
     pub n: usize,
+    code: Code,
     packet_len: usize,
     batch_bytes: f64,
     /// If a usual flight is [narrow](crate::cheapest_code): its scale, and the length of its packets.
@@ -155,6 +161,7 @@ impl Tariff {
             flight,
             generations,
             n,
+            code: topology.code,
             packet_len,
             batch_bytes: stream.batch_bytes.into(),
             narrow,
@@ -216,6 +223,16 @@ impl Tariff {
         };
         let resent = (RESENT * carriage.loss.odds()).min(1.0 / TopUps::QUOTA as f64);
         flight as f64 * self.rate / self.flight as f64 * (1.0 + if carriage.top_ups { resent } else { 0.0 })
+    }
+
+    /// The bytes a second of a feed that brings a receiver its own batches. They are priced as coded, which they are whenever
+    /// it is down to one uplink, and as if each came in a flight of its own, with a heartbeat after it.
+    pub(crate) fn own_bytes(&self, own: OwnRate, carriage: &Carriage) -> f64 {
+        let path = if self.generations < self.flight { LEAF * (self.flight.ilog2() as usize + 1) } else { 0 };
+        let coded = self.code.packet_len(own.batch_bytes as usize + path) - self.n;
+        let batch = own.batch_bytes as usize + path + (1 + 2 * usize::from(self.code.t)) * coded;
+        let parcel = inline(self.evidence(0, 1) + self.generations * ADDRESS + batch, carriage);
+        f64::from(own.rate) * (parcel + 2 * HEADER.0) as f64 + UPKEEP
     }
 
     /// A flight's header, its trail, and so many hashes for each generation.

@@ -163,10 +163,14 @@ impl Assembly<'_> {
 
         let mut carriage: Carriage = footing.carriage;
         (carriage.trail, carriage.top_ups) = (passage.trail.len(), carriage.top_ups && !carriage.copies);
-        let bytes = tariff.bytes(leg.flow, &carriage);
+        let bytes = if way.line.is_some() { 0.0 } else { tariff.bytes(leg.flow, &carriage) };
+        self.layout.copied.extend(carriage.copies.then_some(leg.way));
         self.layout.loads[leg.way] += bytes;
         self.layout.topped_up.extend(carriage.top_ups.then_some(leg.way));
-        let thinned = !carriage.top_ups && loss != footing.loss && loss.spares(tariff.n) < footing.spares;
+        let thinned = !carriage.top_ups
+            && way.line.is_none()
+            && loss != footing.loss
+            && loss.spares(tariff.n) < footing.spares;
         self.layout.thinned.extend(thinned.then_some(leg.way));
         self.layout.trails[leg.way] = self.layout.trails[leg.way].max(carriage.trail);
 

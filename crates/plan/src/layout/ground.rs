@@ -40,6 +40,8 @@ pub struct Footing {
     pub top_ups: Option<TopUps>,
     /// Whether it has given up spares that would not have fitted at all, and has no top-ups in their place.
     pub underprotected: bool,
+    /// Whether it leads to a receiver that takes only what is addressed to it, and has no room even for that.
+    pub is_too_narrow: bool,
     /// The largest flow of a single feed: n at most.
     pub widest: usize,
     /// Whether it lies off the tree that this turn is to follow while it can.
@@ -99,6 +101,7 @@ impl<'a> Ground<'a> {
         let mut ground =
             Self { graph, tariff, k: topology.code.k.into(), stream, source, receivers, footings };
         ground.choose_copies(topology);
+        ground.size_lines(topology);
         ground.measure();
         ground
     }
@@ -189,6 +192,7 @@ impl Footing {
             spares: loss.spares(n),
             top_ups: TopUps::new(topology, way.link, tail, loss),
             underprotected: false,
+            is_too_narrow: false,
             widest: 0,
             aside: false,
         }

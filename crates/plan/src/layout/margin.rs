@@ -18,11 +18,9 @@ pub fn widen(footings: &mut [Footing], graph: &Graph, rate: f64, hops: usize) {
     if rate * (hops * hops) as f64 <= MOST_EXPOSURE {
         return;
     }
-    for (footing, _) in footings
-        .iter_mut()
-        .zip(&graph.ways)
-        .filter(|(footing, way)| way.capacity.is_infinite() && !footing.carriage.top_ups)
-    {
+    for (footing, _) in footings.iter_mut().zip(&graph.ways).filter(|(footing, way)| {
+        way.capacity.is_infinite() && way.line.is_none() && !footing.carriage.top_ups
+    }) {
         let loss = &mut footing.carriage.loss;
         loss.permille = loss.permille.saturating_add(loss.permille.min(MARGIN_PERMILLE));
     }

@@ -45,7 +45,9 @@ struct Mending<'a> {
 /// Whether each way carries either all of the stream or nothing, whatever else is laid.
 fn is_open(ground: &Ground) -> bool {
     let mut ways = ground.graph.ways.iter().zip(&ground.footings);
-    ways.all(|(way, it)| way.capacity.is_infinite() && (it.widest == ground.tariff.n || it.budget == 0.0))
+    ways.all(|(way, it)| {
+        way.capacity.is_infinite() && way.line.is_none() && (it.widest == ground.tariff.n || it.budget == 0.0)
+    })
 }
 
 impl Tree {

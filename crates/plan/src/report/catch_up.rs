@@ -128,7 +128,9 @@ impl Room<'_> {
         let edges = graph.ways.iter().map(|way| Edge { tail: way.tail, head: way.head, cost: 1 });
         let mut network = Network::new(graph.nodes.len(), edges.collect(), source);
         let mut times = Vec::new();
-        for receiver in graph.receivers(self.topology, id) {
+        // One that takes only what is addressed to it fetches only that.
+        let takes_all = |&receiver: &Vertex| self.topology.addressed_only(graph.nodes[receiver]).is_none();
+        for receiver in Vec::from_iter(graph.receivers(self.topology, id).into_iter().filter(takes_all)) {
             let load = OVERHEAD * self.load(graph.nodes[receiver]);
             let top = (TOP_PACE * load) as i64;
             let [feed_on, feed_off] = [None, Some(graph.nodes[receiver])].map(|unfed| {
@@ -214,7 +216,11 @@ impl Room<'_> {
 
     /// The bytes a second of the streams that a node carries.
     fn load(&self, node: NodeId) -> f64 {
-        let bytes = |stream: &Stream| f64::from(stream.rate) * (f64::from(stream.batch_bytes) + HEADER_BYTES);
+        let bytes = |stream: &Stream| {
+            let own = self.topology.addressed_only(node).map(<(u32, u32)>::from);
+            let (rate, batch_bytes) = own.unwrap_or((stream.rate, stream.batch_bytes));
+            f64::from(rate) * (f64::from(batch_bytes) + HEADER_BYTES)
+        };
         let carried = self.topology.streams.iter().filter(|&(&id, _)| self.topology.carries(node, id));
         carried.map(|(_, stream)| bytes(stream)).sum()
     }

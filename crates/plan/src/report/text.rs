@@ -5,7 +5,7 @@ use std::{
     fmt::{Display, Formatter, Result},
 };
 
-use super::{CatchUp, Report, Store, StreamReport, catch_up::OUTAGE_S};
+use super::{CatchUp, Line, Report, Store, StreamReport, catch_up::OUTAGE_S};
 
 /// Lists stop here. The JSON form has everything.
 const MOST_LINES: usize = 8;
@@ -32,6 +32,11 @@ impl Display for Report {
             format!("{} toward {}: {:.1} Mbit/s{share}{cover}", load.link, load.to, load.mbit)
         });
         section(f, "Fullest links", loads.take(MOST_LINES / 2).collect())?;
+        let copied = self.loads.iter().filter(|load| load.copies);
+        let copied =
+            copied.map(|load| format!("{} toward {}: {:.0} kbit/s", load.link, load.to, 1e3 * load.mbit));
+        section(f, "Links that carry signed copies", copied.collect())?;
+        section(f, "What each line of an addressed_only receiver needs", self.lines(|_| true))?;
         let thinned = self.loads.iter().filter(|load| load.fewer_spares);
         let thinned = thinned.map(|load| format!("{} toward {}", load.link, load.to));
         section(f, "No room for all spares, so more is repaired behind", thinned.collect())?;
@@ -60,6 +65,11 @@ impl Display for Report {
             "Keepers that share a site",
             sites.map(|(site, keepers)| format!("{site:?}: {}", some(keepers))).collect(),
         )?;
+        section(
+            f,
+            "Lines that are too narrow for their receiver's own batches",
+            self.lines(|line| line.is_too_narrow),
+        )?;
         section(f, "Too little capacity for the declared rates", self.shortfalls())
     }
 }
@@ -78,6 +88,15 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+
+    /// One line of text for each need, the greatest first.
+    fn lines(&self, is_listed: impl Fn(&Line) -> bool) -> Vec<String> {
+        let mut links = BTreeMap::<_, Vec<_>>::new();
+        for line in self.lines.iter().filter(|line| is_listed(line)) {
+            links.entry(line.needed_kbit).or_default().push(&line.link);
+        }
+        links.into_iter().rev().map(|(kbit, links)| format!("{kbit} kbit/s: {}", some(&links))).collect()
     }
 
     /// One line for each size and load, the shortest first.

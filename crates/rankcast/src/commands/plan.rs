@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::{print, println};
 use anyhow::{Result, bail, ensure};
-use rankcast_plan::report::{Report, Shortfall};
+use rankcast_plan::report::{Line, Report, Shortfall};
 
 use crate::operator::Desk;
 
@@ -32,6 +32,13 @@ pub fn run(args: Args) -> Result<()> {
         bail!(
             "{source} cannot reach {receiver} at the declared rates: widen {}, or lower the rates",
             cut.join(", ")
+        );
+    }
+    if let Some(Line { receiver, link, needed_kbit, .. }) =
+        report.lines.iter().find(|it| it.is_used && it.is_too_narrow)
+    {
+        bail!(
+            "{receiver}'s own batches need {needed_kbit} kbit/s: widen {link}, or lower its addressed_rate"
         );
     }
     // A plan may reach everybody, and need more of a link than there is.
