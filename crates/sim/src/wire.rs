@@ -30,6 +30,8 @@ pub struct Conditions {
     pub capacity: Option<u64>,
     /// How much traffic it then queues, if not 50 ms.
     pub queue: Option<Duration>,
+    /// The bytes that it lets through at once after a pause, as a shaper's token bucket does.
+    pub bucket: usize,
     /// The largest IP packet that passes, if limited.
     pub mtu: Option<u16>,
     /// The share of datagrams lost.
@@ -149,12 +151,14 @@ impl Wire {
         }
         let mut sent = now;
         if let Some(capacity) = capacity {
-            let start_ns = self.free_at_ns.max(now.0 * 1000);
-            if start_ns - now.0 * 1000 > self.conditions.queue.unwrap_or(QUEUE).as_nanos() as u64 {
+            let now_ns = now.0 * 1000;
+            let saved_ns = serialise_ns(self.conditions.bucket, capacity);
+            let start_ns = self.free_at_ns.max(now_ns.saturating_sub(saved_ns));
+            if start_ns.saturating_sub(now_ns) > self.conditions.queue.unwrap_or(QUEUE).as_nanos() as u64 {
                 return Fate::Lost;
             }
             self.free_at_ns = start_ns + serialise_ns(len, capacity);
-            sent = Time(self.free_at_ns / 1000);
+            sent = now.max(Time(self.free_at_ns / 1000));
         }
         if self.loses() {
             return Fate::Lost;
@@ -209,5 +213,14 @@ mod tests {
         let fates: Vec<_> = (0..60).map(|_| wire.pass(Time(0), 1000)).collect();
         assert_eq!(fates[9], Fate::Arrives { at: Time(10_000), flip: None });
         assert_eq!(fates.iter().filter(|&&fate| fate == Fate::Lost).count(), 9);
+    }
+
+    #[test]
+    fn a_bucket_lets_its_bytes_through_at_once_and_no_more() {
+        let conditions = Conditions { capacity: Some(8_000_000), bucket: 3_000, ..Conditions::default() };
+        let mut wire = Wire::new(conditions, 1);
+        let fates = [(); 5].map(|()| wire.pass(Time(50_000), 1000));
+        let times = [50_000, 50_000, 50_000, 51_000, 52_000];
+        assert_eq!(fates, times.map(|at| Fate::Arrives { at: Time(at), flip: None }));
     }
 }

@@ -34,6 +34,7 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
         duplicates: conditions.duplicates,
         capacity: conditions.capacity_mbit[usize::from(link.ends[1] == from)].map(|mbit| (mbit * 1e6) as u64),
         queue: None,
+        bucket: (conditions.bucket_kb * 1e3) as usize,
         mtu: Some(conditions.mtu),
         loss: conditions.loss,
         burst: conditions.burst,

@@ -206,6 +206,9 @@ pub struct Conditions {
     pub duplicates: f64,
     /// What each end may send, if there is a cap.
     pub capacity_mbit: [Option<f64>; 2],
+    /// What a capped link lets through at once after a pause.
+    #[serde(default)]
+    pub bucket_kb: f64,
     /// The largest IP packet.
     pub mtu: u16,
     /// The share of datagrams lost.
