@@ -9,6 +9,7 @@ use rankcast_wire::Time;
 
 use super::{
     Arrivals,
+    flaps::Flaps,
     policer::{Policer, heavy},
     probe::{Probe, Step},
     spacing::{GAPS, OUTLIER},
@@ -64,6 +65,7 @@ pub(crate) struct Estimator {
     widened: Option<(Time, f64)>,
     /// If that proved false, the line has a token bucket, and only this shows that it has widened.
     probe: Option<Probe>,
+    flaps: Flaps,
     policer: Policer,
     /// The counts of the last [`SPAN`], round trip and queue, the oldest first, each with the rate that was kept to.
     history: VecDeque<(Time, Sent, f64)>,
@@ -81,6 +83,7 @@ impl Estimator {
             timed: now,
             widened: None,
             probe: None,
+            flaps: Flaps::default(),
             policer: Policer::new(terms.loss()),
             history: [(now, sent, terms.rate())].into(),
             lowered: now,
@@ -189,9 +192,10 @@ impl Estimator {
             && line
                 < kept * if self.line.is_some() || self.widened.is_some() { USE * USE } else { 1.0 / ALIKE };
         // No bucket is so deep that a line would go on delivering several times as much.
-        self.widened.take_if(|(at, rate)| {
+        let outrun = self.widened.take_if(|(at, rate)| {
             self.probe.is_none() && (delivered > 2.0 * WIDER * *rate || now >= *at + MEMORY)
         });
+        self.flaps.hear(now, outrun.map(|(_, rate)| rate), delivered);
         match self.line {
             Some(known) if line > known * ALIKE && self.probe.is_none() => {
                 self.widened = self.widened.or((line > known * OUTLIER).then_some((now, known)));
@@ -202,7 +206,8 @@ impl Estimator {
                 // Jitter makes readings come and go too, but a line that it has blurred delivers far less than they say.
                 let is_shaped = self.probe.is_some()
                     || self.widened.is_some_and(|(_, rate)| line < rate * WIDER && rate < line * WIDER);
-                self.probe = (is_shaped && 2.0 * delivered > line)
+                // Loans take several round trips, so a line that flaps is better flooded now and then.
+                self.probe = (is_shaped && !self.flaps.is_back_at(now, line) && 2.0 * delivered > line)
                     .then(|| self.probe.take().unwrap_or(Probe::new(now)));
                 self.line = Some(line);
             }
@@ -238,6 +243,7 @@ impl Estimator {
             }
             Step::Widened => {
                 (self.line, self.widened) = (None, Some((now, line)));
+                self.flaps.leave(now, line);
                 self.policer.restart(now, news.round_trip);
             }
         }

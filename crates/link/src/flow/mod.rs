@@ -7,6 +7,7 @@
 mod bucket;
 mod control;
 mod estimator;
+mod flaps;
 mod gauge;
 mod policer;
 mod probe;

@@ -22,6 +22,10 @@ const REFUSED: f64 = 0.15;
 const FAILED: (f64, Duration) = (0.1, Duration::from_millis(400));
 /// A bucket that is kept empty never passes as much beyond its rate as that rate sends in this long, or as so many datagrams.
 const DEEPEST: (Duration, f64) = (Duration::from_millis(700), 8.0);
+/// Nor has it gained tokens at over so many times the timed rate since it was last empty. This bound takes fewer round trips.
+const REFILL: f64 = 1.1;
+/// Beyond this round trip a run of loans would outlast a good second, so one loan is large enough to decide.
+const LONG: Duration = Duration::from_millis(250);
 /// An ask is repeated this long after its answer was due.
 const AGAIN: Duration = Duration::from_millis(100);
 
@@ -90,12 +94,13 @@ impl Probe {
         let tally = news.pulsed.and(news.arrivals)?.tally?;
         let sending = |bytes: f64| Duration::from_secs_f64(bytes / line);
         let first = (line * FIRST.max(news.least / 3).as_secs_f64()).max(2.0 * DATAGRAM);
+        let deepest = (line * DEEPEST.0.as_secs_f64()).max(DEEPEST.1 * DATAGRAM);
         let bytes = match self.state {
             State::Waiting { until } if now >= until && is_full => {
                 // The path's own loss must not fail every loan. Either measure of it alone is too rough.
                 let of_late = self.emptied.map(|(then, all)| tally.since(then).0 / (sent.all - all).max(1.0));
                 self.delivers = of_late.unwrap_or(1.0).max(1.0 - news.loss).clamp(0.25, 1.0);
-                first
+                if news.least > LONG { deepest / PASSED.0 } else { first }
             }
             State::Lent { due, from, borrowed } if now >= due => {
                 let (used, (arrived, span)) = (sent.borrowed - borrowed, tally.since(from));
@@ -116,8 +121,9 @@ impl Probe {
                     });
                 }
                 self.passed += passed;
-                let left = (line * DEEPEST.0.as_secs_f64()).max(DEEPEST.1 * DATAGRAM) - self.passed;
-                if left <= 0.0 {
+                let left = deepest - self.passed;
+                let (arrived, span) = tally.since(self.emptied.map_or(tally, |it| it.0));
+                if left <= 0.0 || arrived > REFILL * line * span.as_secs_f64() + first {
                     return Some(Step::Widened);
                 }
                 (PASSED.1 * used).min(left / PASSED.0).max(first)
