@@ -22,8 +22,6 @@ const REFUSED: f64 = 0.15;
 const FAILED: (f64, Duration) = (0.1, Duration::from_millis(400));
 /// A bucket that is kept empty never passes as much beyond its rate as that rate sends in this long, or as so many datagrams.
 const DEEPEST: (Duration, f64) = (Duration::from_millis(700), 8.0);
-/// Nor has it gained tokens at over so many times the timed rate since it was last empty. This bound takes fewer round trips.
-const REFILL: f64 = 1.1;
 /// Beyond this round trip a run of loans would outlast a good second, so one loan is large enough to decide.
 const LONG: Duration = Duration::from_millis(250);
 /// An ask is repeated this long after its answer was due.
@@ -122,8 +120,7 @@ impl Probe {
                 }
                 self.passed += passed;
                 let left = deepest - self.passed;
-                let (arrived, span) = tally.since(self.emptied.map_or(tally, |it| it.0));
-                if left <= 0.0 || arrived > REFILL * line * span.as_secs_f64() + first {
+                if left <= 0.0 {
                     return Some(Step::Widened);
                 }
                 (PASSED.1 * used).min(left / PASSED.0).max(first)
