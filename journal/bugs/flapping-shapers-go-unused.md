@@ -3,12 +3,12 @@
 Found by a tester (a model) on [real shaped lines](../trying-the-later-mends.md#real-shaped-lines). It is a regression from 0.6.0, and the rest of [an earlier bug](flapping-lines-go-unused.md).
 
 **How it showed.** A `tbf` with a bucket of 3,000 B gave 0.4 Mbit/s for 2 s in every 3, and 50 in the third, under a stream of 0.8. In three runs of eight with the measured rate, the link kept under 0.5 Mbit/s to the end.
-Two of those kept batches for only 45 s, and lost 43 and 82 of 550. 0.6.0 lost none in three runs. The simulator's lines have no bucket, so its scenarios of this rhythm hold.
+Two of those kept batches for only 45 s, and lost 43 and 82 of 550. 0.6.0 lost none in three runs. The simulator's lines had no bucket then, so its scenarios of this rhythm held.
 
 **Cause.** The bucket lets two datagrams through at once, so the link rightly takes the line for a shaper, and raises its rate only in steps of 3, 6, 12% and so on. At 50 kB/s each step takes 2 s, and the next fade undoes them.
 The earlier fix forgets the shaper once three times the rate has been delivered. But a link that keeps to that rate never delivers so much, so nothing ends the state.
 
-**Fix.** The link [probes with loans](#loans). We had first weighed these ways:
+**Fix.** The link [probes with loans](#loans), and [remembers that a line flaps](#long-links). We had first weighed these ways:
 
 | way | doubt |
 | --- | --- |
@@ -77,8 +77,34 @@ We did not trace that, but suspected the longer pulses. So tallies now go only t
 
 ### What is left
 
-- From a round trip of 100 ms, a good spell of one second is still mostly missed.
 - Eight of the 72 steady cases were sent up to 9.4 times their rate, against 22 and 13 times before. That is probably the one flood by which a link learns of the bucket, but we did not trace it.
 - A small widening is followed more slowly. At 200 ms, a line that had doubled was used to 0.83 or more after 12 s, against 0.98 before.
 - Links went down 21 times in those cases, both before and after. Of four that we looked at, three were in the first flood of messages into the narrow line.
 - A pulse to a neighbour that probes a shaper is 8 B longer.
+
+## Long links
+
+Loans mostly missed a good second from a round trip of 100 ms, and that was filed as a limit of speed. A second reader (a model) gave the lab's links a `bucket_kb`, to see what it cost. **It lost batches.**
+In 192 simulated runs of four rhythms, 16 lost batches that there was room for, the first at a round trip of 120 ms. A line with no bucket lost some too, at 600 ms: jitter or a fade's return had it taken for a shaper.
+0.6.0 was no better. With no bucket, it let batches expire in 4 of 8 runs at 300 ms, and in 7 of 8 at 600.
+
+A run of loans takes three or four round trips, and begins up to a second late. No tuning fits that into a good second. But a link need not find *each* good second that way. It only has to learn once that the line flaps, and can then use pairs, as on a plain line.
+
+The cells are the slowest batch in seconds, on three seeds, with a bucket of 3 kB. From 39 s on, batches expired. The first two columns fade for 2 s in every 3, and the others begin with a fade of 12 s, so that the link believes in a shaper before it sees a good second.
+
+| change | 20 to 0.2 Mbit/s, 120 ms | the same, 300 ms | 50 to 0.4, 300 ms | the same, 600 ms | a real policer of 2.3 Mbit/s was sent |
+| --- | --- | --- | --- | --- | --- |
+| loans alone | 3, 10, 42 | 20, 27, 42 | 10, 39, 39 | 39, 39, 40 | 2.0 |
+| A: a line that returns to a rate that it has really left is no shaper for 30 s | 3, 2, 2 | 5, 5, 5 | 10, 39, 39 | not run | 2.1, 2.2 |
+| A and B: loans have proved a widening once more has arrived, since the bucket was last empty, than it can have gained | 3, 2, 2 | 5, 5, 5 | 10, 10, 14 | 39, 39, 40 | 6.4, 21.4 |
+| A, B and C: beyond 250 ms, the first loan is large enough to decide | not run | not run | 10, 15, 16 | 17, 15, 17 | 2.1, 8.7, 9.5 |
+| **A and C** | 3, 2, 2 | 6, 5, 5 | 10, 17, 17 | 17, 15, 17 | 2.0 to 2.2 |
+
+B lost, and only real `tbf` showed it: the link's own tests and the simulator passed. It needs the shaper's rate to within a tenth, and a policer that drops what it cannot pass is probably timed less well than that. Each false widening then passed for a flap. Its code is in the commit "Remember that a shaper flaps, and bound its bucket by the time to refill".
+We first blamed A, as a deep bucket can deliver three times its rate for a moment. So A now asks that for 200 ms. We did not see it fail without that.
+
+With A and C, none of the 72 runs that we repeated lost a batch, with buckets of 0 to 64 kB and round trips of up to 600 ms. On real `tbf`, three flapping runs and one with a long first fade lost none, and their slowest batches took 5.1 to 7.4 s. Beside it, 0.6.0 took 4.1 to 5.8 s and had over half of its datagrams dropped, against 27 to 38%. The kernel had no `netem`, so long round trips were only simulated.
+
+**What it costs.** A flapping shaper is flooded now and then, and for up to 30 s after its last good spell. A full shaper beyond 250 ms gets a loan of 1.2 s of its rate every few seconds, which a deep queue turns into delay.
+
+**Tests.** `scenarios/shaper-that-fades-again-and-again.toml` and `scenarios/long-shaper-that-fades-again-and-again.toml`. Both fail with loans alone.
