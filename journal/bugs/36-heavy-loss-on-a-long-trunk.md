@@ -52,7 +52,7 @@ One ping in two round trips was too few to matter. Now an unanswered ping is fol
 
 Copying on a link that is not idle also helped, but would feed a real queue, and was dropped.
 
-**What is left.** Those seeds (`scenarios/failing/long-bursts-on-a-long-trunk.toml`, [mended since](../flow-own-loss.md)). With runs of 9 nothing was gained: 2 of 128 still lose batches
+**What is left.** Those seeds (`scenarios/long-bursts-on-a-long-trunk.toml`, [mended since](../flow-own-loss.md)). With runs of 9 nothing was gained: 2 of 128 still lose batches
 (`scenarios/heavier-loss-on-a-long-trunk.toml`), and we did not trace them. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
 tries. In each case the receiver is cut off for longer than the retention time within seconds, and gets a notice.
 

@@ -87,7 +87,8 @@ impl Control {
 
     pub fn conditions(&self) -> Conditions {
         let (rate, feed_rate) = (self.estimator.known(), self.estimator.mean(Duration::ZERO).feed);
-        Conditions { rate, feed_rate, near: self.reports.near, far: self.reports.far }
+        let is_lossy = matches!(self.expected.0, Loss::Heavy(_));
+        Conditions { rate, feed_rate, is_lossy, near: self.reports.near, far: self.reports.far }
     }
 
     /// Takes what acknowledgements have shown: any `sample` for the window, and the fates of QUIC's `packets` with when the last

@@ -95,7 +95,9 @@ impl Repeats {
         let (len, copies, spread) = match self.loss {
             Loss::Heavy(run) if has_message && self.round_trip >= LONG => {
                 // A batch takes a quarter of what is spare while its copies go, so they thin out as more of them wait.
-                let fit = (spare / 4.0 - self.waiting_bytes as f64) / 4.0 / batch.len() as f64;
+                // What is resent has cost a round trip already, and all that waits is held up behind it.
+                let taken = if owed > 0 { 0.0 } else { self.waiting_bytes as f64 };
+                let fit = (spare / 4.0 - taken) / 4.0 / batch.len() as f64;
                 (
                     batch.len(),
                     ((COPIES.0 * run).min(fit) as u32).clamp(self.resend_copies(), COPIES.1),

@@ -5,7 +5,7 @@
 //! window shrinks when the least round trip of a round shows a queue (F4), as in LEDBAT. Loss is for the link's rate to judge.
 //!
 //! A line or a neighbour that stands still for a moment lengthens round trips too, and sending less would not shorten them.
-//! So it allows for [`Stalls`].
+//! So it allows for [`Stalls`]. Heavy loss lengthens single round trips, so a queue must then show in many.
 
 use std::time::Duration;
 
@@ -27,6 +27,9 @@ const TARGET: Duration = Duration::from_millis(8);
 const LEAST_STEP: f64 = 0.04;
 /// A queue that outlasts its cuts by this long is part of the path.
 const LASTING: Duration = Duration::from_millis(500);
+/// Under heavy loss, a round shows a queue only with so many acknowledgements. Any one may be late for want of those before it,
+/// or have come in a copy. But a queue delays them all.
+const CONFIRMING: u32 = 8;
 /// A burst holds a few proofs, and is less than a busy flight, which goes at once too.
 const MOST_BURST: usize = 256 << 10;
 /// A neighbour may have so many bytes unacknowledged for each second of round trip, and this many on any path. All that
@@ -49,6 +52,8 @@ pub(crate) struct Conditions {
     /// It may be infinite.
     pub rate: f64,
     pub feed_rate: f64,
+    /// Whether either direction loses heavily.
+    pub is_lossy: bool,
     pub near: Report,
     pub far: Report,
 }
@@ -67,6 +72,7 @@ pub(crate) struct Sample {
 struct Round {
     began: Time,
     least: Option<Duration>,
+    samples: u32,
     /// The bytes that were in flight as it began, which are those that it accounts for, and the most since.
     first: f64,
     flight: f64,
@@ -195,10 +201,13 @@ impl Window {
             }
             let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
             self.round.acked += packets as f64 * self.packet;
+            self.round.samples = self.round.samples.saturating_add(1);
             self.smoothed = (7 * self.smoothed + last) / 8;
             self.latest.rotate_right(1);
             self.latest[0] = last;
-            if sent >= self.round.began {
+            let (empty, target) = self.allowed(path);
+            let is_in_doubt = path.is_lossy && least > empty + target && self.round.samples < CONFIRMING;
+            if sent >= self.round.began && !is_in_doubt {
                 let first = self.flight as f64;
                 let round = std::mem::replace(
                     &mut self.round,
@@ -322,5 +331,34 @@ impl Window {
             2.0 * self.packet * (self.base().as_secs_f64() / self.size.max(self.packet)).max(1.0 / path.rate);
         let target = if self.carries_log { 4 * TARGET } else { TARGET };
         (empty, target.max(Duration::from_secs_f64(own)).max(self.base() / 32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::{LinkId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_queue_under_heavy_loss_must_show_in_many_acknowledgements() {
+        let (mesh, usual) =
+            (rankcast_topology::Sample::new().stream("s", &["r"]).mesh(), Duration::from_millis(1_300));
+        let terms = Terms::new(&mesh, NodeId(0), LinkId(0)).unwrap();
+        let terms = Terms { round_trip: usual, carries_log: false, ..terms };
+        let (near, far) = Default::default();
+        let path = Conditions { rate: 740e3, feed_rate: 0.0, is_lossy: true, near, far };
+        let size_after = |late_ones: usize| {
+            let (mut window, mut sent) = (Window::new(&terms), Time(0));
+            for last in [usual].into_iter().chain(vec![2 * usual; late_ones]).chain([usual]) {
+                sent = sent.max(window.round.began) + Duration::from_millis(1);
+                window.sent(sent, 30_000, false);
+                window.update(sent + last, Some(Sample { sent, last, least: last, packets: 21 }), path);
+                window.flight = 0;
+            }
+            window.size
+        };
+        assert_eq!(size_after(CONFIRMING as usize - 1), size_after(0));
+        assert!(size_after(CONFIRMING as usize) < size_after(0) / 2.0);
     }
 }
