@@ -434,6 +434,7 @@ impl Replica {
             group.alarm("disk_failed", detail, out);
         }
         self.store.sum_towards(self.commit, self.oldest);
+        self.list_recent(group);
         self.expire(group, out);
         self.reads.endorsing.beat(group, out);
         self.give_up_damage(group, out);

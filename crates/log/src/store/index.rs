@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::charters::Charters;
 use crate::{
-    address_index::AddressIndex,
+    address_index::{AddressIndex, RecentAddresses},
     entry::salt,
     epoch::Position,
     ledger::{Ledger, Receipt, Step},
@@ -47,6 +47,8 @@ pub struct Index {
     voids: Vec<Range<Seq>>,
     /// The sum up to a later entry than the base, so that a promise need not add up the whole log.
     sum: Option<Ledger>,
+    /// Where a receiver is `addressed_only`: whom the batches were for, up to the entry of this index.
+    recent: Option<(RecentAddresses, u64)>,
     pub(super) charters: Charters,
 }
 
@@ -57,6 +59,7 @@ impl Index {
             base,
             slots: VecDeque::new(),
             sum: None,
+            recent: None,
             charters: Charters::default(),
         }
     }
@@ -148,6 +151,25 @@ impl Index {
         &self.sum_before(index).addresses
     }
 
+    /// The same exactly, for the latest batches that it [has listed](Self::list_recent).
+    pub fn recent(&self) -> Option<&RecentAddresses> {
+        self.recent.as_ref().map(|(recent, _)| recent)
+    }
+
+    /// Lists whom the batches were for up to an index, or with none drops that list.
+    pub fn list_recent(&mut self, index: Option<u64>) {
+        let (known, base) = (self.recent.take(), self.base.at.index);
+        let Some(index) = index else { return };
+        let (mut recent, mut listed) = known
+            .filter(|&(_, listed)| listed >= base)
+            .unwrap_or_else(|| (RecentAddresses::new(self.base.next, self.flights_history(base)), base));
+        for (at, Slot { step, .. }) in self.after(listed).take_while(|(at, _)| at.index <= index) {
+            recent.add(step.seqs(), &step.receipts.addresses, self.flights_history(at.index));
+            listed = at.index;
+        }
+        self.recent = Some((recent, listed));
+    }
+
     /// Moves the running sum some way towards `index`. All below `oldest` has expired.
     pub fn sum_towards(&mut self, index: u64, oldest: Seq) {
         self.base.addresses.note_expiry(oldest);
@@ -209,6 +231,7 @@ impl Index {
         self.slots.truncate(self.upto(index));
         self.charters.cut(self.tip().index);
         self.sum.take_if(|sum| sum.at.index > index);
+        self.recent.take_if(|&mut (_, at)| at > index);
         let next = self.at(index).1;
         self.voids.retain(|void| void.end <= next);
     }

@@ -422,6 +422,11 @@ impl Store {
         self.patches.save_list(self.label, out);
     }
 
+    /// See [`Index::list_recent`].
+    pub fn list_recent(&mut self, index: Option<u64>) {
+        self.index.list_recent(index);
+    }
+
     /// See [`Index::sum_towards`].
     pub fn sum_towards(&mut self, index: u64, oldest: Seq) {
         self.index.sum_towards(index, oldest);

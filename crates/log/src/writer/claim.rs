@@ -445,6 +445,7 @@ impl Writer {
             register,
             earlier_receipts: Default::default(),
             boarding: None,
+            counting: super::counting::Counting::new(&self.group.mesh, self.group.id),
             may_be_put_back,
             slowest_sync: Duration::ZERO,
             version_began: (next, Time(0)),

@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{BEAT, Carriage, Outbox, QUICK_BEAT, Seq, Time, Topic, encode, era_of};
 
-use super::{HEARTBEAT, overtaken::Overtaken};
+use super::{HEARTBEAT, audience::Audience, overtaken::Overtaken};
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 
 /// In a stream of fewer batches a second, heartbeats would wake receivers about as often as flights do.
@@ -34,6 +34,7 @@ pub(super) struct Board {
     recalled_revoked: Option<Verified<Head>>,
     overtaken: Overtaken,
     forgeries: Forgeries,
+    audience: Audience,
     /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
     look: Option<(Time, Range<Seq>)>,
     /// The expiry mark at the look before that.
@@ -123,9 +124,42 @@ impl Board {
         if passes_on(routes) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             flood(&head, Carriage::Soft, onward.map(|(link, _)| link), routes, out);
-            tell_receivers(&head, before.as_deref(), routes, out);
+            self.tell_receivers(&head, before.as_deref(), routes, out);
         }
         Some(head)
+    }
+
+    /// Most copies go to receivers, and each wakes both ends. So they wait for a beat where they can, with all streams'.
+    fn tell_receivers(
+        &mut self,
+        head: &Verified<Head>,
+        before: Option<&Head>,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) {
+        let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
+        let before = before.filter(|before| epoch(before) == epoch(head));
+        let is_same = before.is_some_and(|before| before.extent == head.extent);
+        let carriage = match is_same {
+            true => Carriage::OnBeat(BEAT),
+            false if routes.rate() < SPARSE_RATE => Carriage::OnBeat(QUICK_BEAT),
+            false => Carriage::Soft,
+        };
+        // Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
+        let opens_period = before.is_none_or(|before| {
+            // Serials count microseconds, but only heartbeats after the signer's wall clock has stepped back.
+            let beats = METERED_PERIOD.div_duration_f64(HEARTBEAT) as u64;
+            let period =
+                if head.serial - before.serial <= beats { beats } else { METERED_PERIOD.as_micros() as u64 };
+            head.serial / period != before.serial / period
+        });
+        let seats = self.audience.of(routes);
+        let is_due = |&link: &LinkId| match routes.mesh.is_metered(link) {
+            true => opens_period || !is_same && seats.may_have_batches(link, head),
+            false => seats.is_told(link, head),
+        };
+        let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver).map(|(link, _)| link);
+        flood(head, carriage, receivers.filter(is_due), routes, out);
     }
 
     /// Passes on an earlier heartbeat, maybe under a former key, if it reaches further than any here or the writer may
@@ -245,7 +279,9 @@ impl Board {
 
     /// Floods this node's own heartbeat.
     pub fn post(&mut self, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
-        flood(&head, Carriage::Soft, routes.peers().map(|(link, _)| link), routes, out);
+        let seats = self.audience.of(routes);
+        let links = routes.peers().map(|(link, _)| link).filter(|&link| seats.is_told(link, &head));
+        flood(&head, Carriage::Soft, links, routes, out);
         self.came.remove(&head.signer);
         self.latest.insert(head.signer, head);
     }
@@ -274,6 +310,7 @@ impl Board {
 
     /// Drops heartbeats whose signers have lost their place or their key.
     pub fn prune(&mut self, routes: &Routes) {
+        self.audience = Audience::default();
         let holds =
             |head: &Verified<Head>| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok();
         self.latest.retain(|_, head| holds(head));
@@ -305,27 +342,6 @@ fn passes_on(routes: &Routes) -> bool {
 fn pass_on(head: &Verified<Head>, from: LinkId, routes: &Routes, out: &mut Outbox) {
     let onward = routes.peers().filter(|&(other, peer)| other != from && peer.role != Role::Receiver);
     send(head, onward.filter(|_| passes_on(routes)).map(|(link, _)| link), routes, out);
-}
-
-/// Most copies go to receivers, and each wakes both ends. So they wait for a beat where they can, with all streams'.
-fn tell_receivers(head: &Verified<Head>, before: Option<&Head>, routes: &Routes, out: &mut Outbox) {
-    let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
-    let same = before.filter(|before| before.extent == head.extent && epoch(before) == epoch(head));
-    let carriage = match same {
-        Some(_) => Carriage::OnBeat(BEAT),
-        None if routes.rate() < SPARSE_RATE => Carriage::OnBeat(QUICK_BEAT),
-        None => Carriage::Soft,
-    };
-    // Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
-    let is_for_all = same.is_none_or(|before| {
-        // Serials count microseconds, but only heartbeats after the signer's wall clock has stepped back.
-        let beats = METERED_PERIOD.div_duration_f64(HEARTBEAT) as u64;
-        let period =
-            if head.serial - before.serial <= beats { beats } else { METERED_PERIOD.as_micros() as u64 };
-        head.serial / period != before.serial / period
-    });
-    let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver).map(|(link, _)| link);
-    flood(head, carriage, receivers.filter(|&link| is_for_all || !routes.mesh.is_metered(link)), routes, out);
 }
 
 /// Sends a heartbeat that no later one makes up for.

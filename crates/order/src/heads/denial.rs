@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{fetch::ASK_LIFE, message::HeadMessage, routes::Routes};
 
-/// The most runs in a denial. A gap may cover those that it leaves out.
+/// The most runs in a denial for a gap, which may cover those that it leaves out.
 const MAX_RUNS: usize = 32;
+/// The most for an `addressed_only` receiver. It asks again from where they end.
+const MAX_EXACT_RUNS: usize = 256;
 /// A relay may bring a question for every node of the mesh at once, and as many again in so many seconds.
 const REFILL_S: f64 = 10.0;
 /// Any link may bring these too, which is one for each of a receiver's subscriptions.
@@ -54,7 +56,7 @@ pub struct Denial {
     pub history: History,
     /// The history up to `end`, or 0.
     pub reaches: History,
-    /// The branch of that, if the keeper knows it. It remembers branches for longer.
+    /// The branch of all its numbers, if they have one and the keeper knows it. It remembers branches for longer.
     pub reaches_branch: Option<Branch>,
 }
 
@@ -64,21 +66,30 @@ impl Signable for Denial {
 
 impl Denial {
     /// The answer of a keeper that knows the batches below `next`, and these `runs` to have been for others. It has none if it
-    /// does not know the first that was asked for.
+    /// does not know the first that was asked for. One that `is_exact` leaves no run out, and stays within one branch.
     pub(crate) fn new(
-        question: Question,
-        mut runs: Vec<Range<Seq>>,
-        (next, follows): (Seq, Option<Branch>),
+        (question, is_exact): (Question, bool),
+        (mut runs, mut next): (Vec<Range<Seq>>, Seq),
+        history_before: impl Fn(Seq) -> (History, Option<Branch>),
         routes: &Routes,
     ) -> Option<Self> {
         runs.retain(|run| run.start <= question.end);
-        // The first run says whether there is a gap at all, and the last where that ends.
-        if runs.len() > MAX_RUNS {
+        if is_exact {
+            next = runs.get(MAX_EXACT_RUNS).map_or(next, |run| run.start);
+            next = end_of_branch(question.first..next, |seq| history_before(seq + 1).1);
+            runs.retain(|run| run.start < next);
+            runs.last_mut().into_iter().for_each(|run| run.end = run.end.min(next));
+        } else if runs.len() > MAX_RUNS {
+            // The first run says whether there is a gap at all, and the last where that ends.
             runs.drain(MAX_RUNS / 2..runs.len() - MAX_RUNS / 2);
         }
         // It reaches the receiver's next batch, as more may have expired by the time that it arrives.
         let end = runs.last().map_or(0, |run| run.end + 1).max(question.end).min(next);
         let (deployment, stream, signer) = (routes.mesh.deployment, routes.stream, routes.node);
+        let ((history, follows), (reaches, reaches_branch)) =
+            (history_before(question.first), history_before(end));
+        let reaches_branch =
+            reaches_branch.filter(|_| reaches_branch == history_before(question.first.saturating_add(1)).1);
         (question.first < end).then_some(Self {
             deployment,
             stream,
@@ -87,9 +98,9 @@ impl Denial {
             runs,
             end,
             follows,
-            history: 0,
-            reaches: 0,
-            reaches_branch: None,
+            history,
+            reaches,
+            reaches_branch,
         })
     }
 
@@ -106,6 +117,17 @@ impl Denial {
         let signer = denial.signer;
         denial.verify(topology.keys_in(Office::Keeper, stream, signer))
     }
+}
+
+/// The first of these numbers that is not in the branch of the first, or else their end.
+fn end_of_branch(seqs: Range<Seq>, branch_of: impl Fn(Seq) -> Option<Branch>) -> Seq {
+    let Some(first) = seqs.clone().next().and_then(&branch_of) else { return seqs.end };
+    let (mut within, mut beyond) = (seqs.start, seqs.end);
+    while beyond - within > 1 {
+        let middle = within.midpoint(beyond);
+        *(if branch_of(middle) == Some(first) { &mut within } else { &mut beyond }) = middle;
+    }
+    beyond
 }
 
 /// A question that has been passed on.

@@ -79,7 +79,10 @@ impl Machine for Keeper {
             }
             _ => {}
         }
-        self.order.deny(|badge, first| self.log.not_for(badge, first), io);
+        if let Some(question) = self.order.question() {
+            let known = self.log.not_for(question.badge, question.first..question.end);
+            self.order.deny(known, |seq| self.log.history_before(seq), io);
+        }
         self.order.set_stamp(self.log.stamp(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
         let extent = self.log.extent();

@@ -199,6 +199,7 @@ impl Machine for Source {
         }
         self.order.set_lost(self.writer.lost(), self.writer.away(io.now));
         self.order.set_addressed(self.writer.has_addressed());
+        self.order.set_marked(self.writer.committing());
         self.order.set_roll(self.writer.roll());
         self.order.set_writing(self.writing(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());

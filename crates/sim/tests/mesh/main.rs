@@ -17,6 +17,7 @@ mod lag;
 mod lines;
 mod metered;
 mod monitoring;
+mod own_counts;
 mod parts;
 mod positions;
 mod put_back;

@@ -7,9 +7,6 @@ use rankcast_topology::{Badge, Mesh, StreamId};
 use super::{Addressees, OwnCounts, Seat, Seq, own_counts::RosterHash};
 use crate::{History, Lineage};
 
-/// Counts reach back to the earliest of so many [marks](OwnCounter::mark). Marks are a second apart, so a receiver that
-/// has lost one heartbeat on all its uplinks still has the start of the next counts.
-const MARKS: usize = 3;
 /// More large sets than a stream has groups.
 const MAX_SETS: usize = 256;
 
@@ -40,6 +37,10 @@ pub struct OwnCounter {
 }
 
 impl OwnCounter {
+    /// Counts reach back to the earliest of so many [marks](Self::mark). Marks are a second apart, so a receiver that has
+    /// lost one heartbeat on all its uplinks still has the start of the next counts.
+    pub const MARKS: usize = 3;
+
     /// One for a stream, if that has an `addressed_only` receiver.
     pub fn new(mesh: &Mesh, stream: StreamId) -> Option<Self> {
         let seats = Vec::from_iter(Seat::all(mesh, stream));
@@ -126,9 +127,9 @@ impl OwnCounter {
     /// Notes where the log ends, once a second. It forgets the flights before the earliest mark that it keeps.
     pub fn mark(&mut self, end: Seq) {
         self.marks.push_back(end);
-        self.marks.drain(..self.marks.len().saturating_sub(MARKS));
+        self.marks.drain(..self.marks.len().saturating_sub(Self::MARKS));
         let earliest = self.marks[0];
-        while self.marks.len() == MARKS
+        while self.marks.len() == Self::MARKS
             && let Some(flight) = self.flights.pop_front_if(|flight| flight.end <= earliest)
         {
             flight.places.iter().for_each(|&(place, count)| self.totals[place as usize] -= count);

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rankcast_topology::{Hash, MAX_BUNDLED_BYTES};
 
 use super::{
-    Addressees, BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle,
+    Addressees, BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, Record, batch_hash,
+    bundle::Bundle,
 };
 use crate::api::Publish;
 
@@ -64,6 +65,15 @@ impl Packed {
     /// Their entries.
     pub fn generations(&self) -> &[GenerationInfo] {
         &self.0.0
+    }
+
+    /// The addressees of those of their batches that are not for everyone.
+    pub fn addressed(&self) -> impl Iterator<Item = Addressees> {
+        let of = |(info, bytes): (&GenerationInfo, &Bytes)| match &info.content {
+            Content::Batch(info) => vec![info.to.clone()],
+            &Content::Bundle { count, .. } => Record::all(bytes, count).map(|it| it.addressees()).collect(),
+        };
+        self.0.0.iter().zip(&self.0.1).flat_map(of).filter(|to| !to.is_everyone())
     }
 }
 

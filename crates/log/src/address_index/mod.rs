@@ -3,6 +3,8 @@
 //!
 //! It errs on one side only: a number of which it knows nothing, or for which it has no room, counts as everyone's.
 
+mod recent;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use rankcast_topology::{Badge, Topology};
 use rankcast_wire::{Addressees, Branch, Seq, decode, encode};
+pub use recent::RecentAddresses;
 use serde::{Deserialize, Serialize};
 
 /// The most holes between runs, of all addressees together. Every checkpoint holds them, in about 8 B each.
@@ -294,6 +297,41 @@ mod tests {
                 assert!(kept == Seq::MAX || truth.range(unexpired.clone()).eq(told.range(unexpired)));
             }
         }
+    }
+
+    #[test]
+    fn the_recent_list_is_exact_for_its_latest_million_entries() {
+        let ((mesh, receivers), mut rng) = (mesh(), ChaCha8Rng::seed_from_u64(2));
+        let lists = Vec::from_iter((0..200).map(|nth| {
+            let draws = if nth < 10 { 60 } else { 1 + nth % 25 };
+            Vec::from_iter((0..draws).map(|_| receivers[rng.random_range(0..receivers.len())]))
+        }));
+        let sets = Vec::from_iter(lists.iter().map(|to| Addressees::named(&[], to, &mesh).unwrap()));
+        // Its numbers pass a multiple of 2^32.
+        let (start, mut log) = ((1 << 32) - 100_000, Vec::new());
+        let mut recent = RecentAddresses::new(start, 1);
+        for _ in 0..1200 {
+            let (first, flight) = (start + log.len() as Seq, [(); 100].map(|()| rng.random_range(0..210)));
+            let addressed = (0..).zip(flight).filter_map(|(place, at)| Some((place, sets.get(at)?.clone())));
+            recent.add(first..first + 100, &FlightAddresses::new(addressed.collect(), None), first);
+            log.extend(flight.map(|at| lists.get(at)));
+        }
+        let (known, mut members) = (recent.seqs(), Members::default());
+        assert!((start + 10_000..start + 40_000).contains(&known.start), "{known:?}");
+        for id in [receivers[0], receivers[41]] {
+            let (mut told, mut first) = (Vec::new(), 0);
+            while first < known.end {
+                let asked = first..first + rng.random_range(1..30_000);
+                let (runs, end) = recent.not_for(mesh.badge(id).unwrap(), asked, &mut members, &mesh);
+                told.extend(runs.into_iter().flatten());
+                first = end;
+            }
+            let is_others = |seq: &Seq| log[(seq - start) as usize].is_some_and(|to| !to.contains(&id));
+            assert!(known.clone().filter(is_others).eq(told));
+        }
+        let histories = [start - 1, start, start + 1, start + 100, start + 101, known.end + 1];
+        let expected = [None, Some(1), Some(start), Some(start), Some(start + 100), None];
+        assert_eq!(histories.map(|seq| recent.history_before(seq)), expected);
     }
 
     #[test]
