@@ -64,35 +64,28 @@ impl Denials {
     pub fn ask(&mut self, routes: &Routes, out: &mut Outbox) -> bool {
         let now = out.now;
         for (&first, asking) in self.asking.iter_mut().filter(|(_, asking)| asking.next_attempt <= now) {
-            let Some(badge) = routes.mesh.badge(routes.node).filter(|_| asking.attempts < ATTEMPTS) else {
+            if asking.attempts == ATTEMPTS || routes.mesh.badge(routes.node).is_none() {
                 self.unanswered_until = now + routes.mesh.retention / 2;
                 self.asking.clear();
                 return true;
-            };
-            let question = Question { badge, first, end: asking.end };
-            for way in routes.routes() {
-                out.send(
-                    way.link,
-                    Topic::Head,
-                    &HeadMessage::Question { question, attempt: asking.attempts },
-                );
             }
+            send_question(first..asking.end, asking.attempts, routes, out);
             asking.attempts += 1;
             asking.next_attempt = now + routes.two_round_trips().max(HEARTBEAT / 2);
         }
         false
     }
 
-    /// Takes a denial that has been verified, if it was asked for.
-    pub fn take(&mut self, denial: &Denial, routes: &Routes) {
-        let Question { badge, first, end } = denial.question;
-        if Some(badge) == routes.mesh.badge(routes.node)
-            && self.asking.get(&first).is_some_and(|it| it.end == end)
-        {
+    /// Takes a denial for this receiver that has been verified, and returns whether it was asked for.
+    pub fn take(&mut self, denial: &Denial) -> bool {
+        let Question { first, end, .. } = denial.question;
+        let is_asked = self.asking.get(&first).is_some_and(|it| it.end == end);
+        if is_asked {
             self.asking.remove(&first);
             self.held.truncate(MOST_HELD - 1);
             self.held.push_front(denial.clone());
         }
+        is_asked
     }
 
     /// The runs that were for others.
@@ -108,4 +101,12 @@ impl Denials {
     pub fn deadline(&self) -> Option<Time> {
         self.asking.values().map(|asking| asking.next_attempt).min()
     }
+}
+
+/// Asks on every uplink which of some numbers were not for this receiver.
+pub(super) fn send_question(seqs: Range<Seq>, attempt: u8, routes: &Routes, out: &mut Outbox) {
+    let Some(badge) = routes.mesh.badge(routes.node) else { return };
+    let message =
+        HeadMessage::Question { question: Question { badge, first: seqs.start, end: seqs.end }, attempt };
+    routes.routes().iter().for_each(|way| out.send(way.link, Topic::Head, &message));
 }

@@ -168,6 +168,11 @@ impl LossDetector {
         self.lost
     }
 
+    /// That of the latest writer that has been heard.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.due
     }

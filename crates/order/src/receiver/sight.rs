@@ -4,9 +4,9 @@ use std::{ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 use rankcast_topology::StreamKeys;
-use rankcast_wire::{Extent, Outbox, Seq, api::Ticket};
+use rankcast_wire::{Epoch, Extent, History, Outbox, Seq, api::Ticket};
 
-use super::Receiver;
+use super::{Receiver, accounts::Passage};
 use crate::fetch::ASK_LIFE;
 
 impl Receiver {
@@ -52,9 +52,52 @@ impl Receiver {
         self.heads.round_trip().unwrap_or_else(|| 2 * self.routes.distance())
     }
 
-    /// Fetches batches that no subscription needs. Ask again for those that do not come.
+    /// Fetches batches that no subscription needs, given their rising numbers. Ask again for those that do not come.
+    /// An `addressed_only` receiver fetches the next that may be its own for each.
     pub fn fetch(&mut self, seqs: impl IntoIterator<Item = Seq>, out: &mut Outbox) {
-        seqs.into_iter().for_each(|seq| self.supply.fetcher.want(seq, out.now + ASK_LIFE));
+        for mut seq in seqs {
+            if let Some(accounts) = &mut self.subscriptions.others.accounts {
+                let Some((run, is_accounted)) = accounts.unpassed(seq..self.horizon.next).next() else {
+                    break;
+                };
+                if !is_accounted {
+                    accounts.questions.want(run.start..self.horizon.next, out.now);
+                    break;
+                }
+                seq = run.start;
+            }
+            self.supply.fetcher.want(seq, out.now + ASK_LIFE);
+        }
         self.tick(out);
+    }
+
+    /// Whether it is sent only its own batches.
+    pub fn is_addressed_only(&self) -> bool {
+        self.subscriptions.others.accounts.is_some()
+    }
+
+    /// If it is, and has learnt more of others' batches since the last call: the number from which [`Self::passage`] may
+    /// have more to say, and the latest epoch that it knows of.
+    pub fn take_news(&mut self) -> Option<(Seq, Epoch)> {
+        let accounts = self.subscriptions.others.accounts.as_mut()?;
+        let news = accounts.take_news()?;
+        Some((accounts.others_from(news.saturating_sub(1)).next()?.start, self.detector.epoch()))
+    }
+
+    /// The first numbers among `seqs` that it is not sent, as they are for others, with the log's histories before and
+    /// after them. It takes the `history` before `seqs`, or 0.
+    pub fn passage(&self, seqs: Range<Seq>, history: History) -> Option<(Range<Seq>, [History; 2])> {
+        let accounts = self.subscriptions.others.accounts.as_ref()?;
+        let starts = accounts.others_from(seqs.start).map(|run| run.start.max(seqs.start));
+        starts.take_while(|&start| start < seqs.end).find_map(|start| {
+            let given = Some(history).filter(|_| start == seqs.start && history != 0);
+            let follows = given
+                .or_else(|| accounts.history_at(start))
+                .or((start <= self.horizon.oldest()).then_some(0))?;
+            match accounts.pass((start, follows), seqs.end) {
+                Passage::To(end, reaches) => Some((start..end, [follows, reaches])),
+                Passage::Barred | Passage::Forked => None,
+            }
+        })
     }
 }

@@ -255,7 +255,12 @@ impl Subscriptions {
         let follows = |(next, history)| history == 0 && seqs.contains(&(next - 1));
         let doubted = self.pending.iter_mut().filter(|pending| pending.position().is_some_and(follows));
         doubted.for_each(|pending| pending.doubt.previous(&batch));
-        self.store.insert(batch, now);
+        // An excerpt would displace the rest of its bundle.
+        if !(batch.is_excerpt()
+            && self.store.get(seqs.start).is_some_and(|it| it.history() == batch.history()))
+        {
+            self.store.insert(batch, now);
+        }
         self.seen.insert(seqs) > 0
     }
 
@@ -387,9 +392,13 @@ impl Subscriptions {
         &mut self.begun
     }
 
-    /// The runs below `end` that the foremost subscription still needs from the mesh.
+    /// The runs below `end` that the foremost subscription still needs from the mesh. An `addressed_only` receiver's count
+    /// as none: its feed brings a batch for no more than repair would, so it never gains by declining that.
     pub fn missing(&self, end: Seq, horizon: &Horizon) -> impl Iterator<Item = Range<Seq>> {
-        let gaps = self.store.gaps(self.front().map_or(end, |front| front.position.next)..end);
+        let gaps = self.store.gaps(
+            self.front().filter(|_| self.others.accounts.is_none()).map_or(end, |front| front.position.next)
+                ..end,
+        );
         // Void numbers are not needed, so each run is shortened by as many as it has.
         gaps.map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
     }

@@ -21,6 +21,13 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn push(&mut self, batch: &Generation, order: &Receiver) {
+        if order.is_addressed_only() && batch.seqs().count() > 1 {
+            // It may have had some of a bundle by themselves, and others' batches count by its accounts.
+            let own = batch.seqs().filter(|&seq| order.own_from(seq) == seq);
+            let excerpts =
+                own.filter_map(|seq| Generation::verify_excerpt(batch.header(), batch.excerpt(seq)?));
+            return excerpts.for_each(|excerpt| self.push(&excerpt, order));
+        }
         let last = batch.batch(batch.seqs().end - 1).filter(|_| batch.info().batches() > 1);
         let arrival =
             (batch.into(), check_digits(&last.map_or(batch.info().hash, |last| batch_hash(last.payload()))));

@@ -156,6 +156,9 @@ impl Host for Receiver {
         new.filter(|_| desk.is_watched())
             .for_each(|(seqs, digits)| marks.push(seqs, digits, self.order.end_at_start(), out));
         let order = &mut self.order;
+        if let Some(from) = order.take_news() {
+            responder.pass(from, |seqs, history| order.passage(seqs, history));
+        }
         responder.follow(order.handed(), order.end_at_start());
         let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
         let missing = responder.pump(sight, out);

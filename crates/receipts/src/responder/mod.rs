@@ -21,7 +21,7 @@ pub use lag::Lag;
 use rangemap::RangeSet;
 use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
-    Counter, Extent, Identity, Outbox, Seq, Time,
+    Counter, Epoch, Extent, History, Identity, Outbox, Seq, Time,
     api::{self, Request},
     decode, earliest, encode,
     receipt::{Receipt, Run},
@@ -57,6 +57,12 @@ pub struct Sight {
     /// To the log and back.
     pub round_trip: Duration,
 }
+
+/// Given some numbers and the history before them, or 0, it finds the first of them that an `addressed_only` receiver is not
+/// sent, and the histories before and after those.
+pub trait Passage: Fn(Range<Seq>, History) -> Option<(Range<Seq>, [History; 2])> {}
+
+impl<F: Fn(Range<Seq>, History) -> Option<(Range<Seq>, [History; 2])>> Passage for F {}
 
 /// Answers queries.
 pub struct Responder {
@@ -107,6 +113,12 @@ impl Responder {
     pub fn arrived(&mut self, arrival: Arrival) -> Option<std::ops::Range<Seq>> {
         (self.arrivals, self.is_stirred) = (self.arrivals + 1, true);
         self.received.insert(arrival).inspect(|_| self.recorded.1 = true)
+    }
+
+    /// Counts the batches that the log has shown to be for others as had, from a number on. None is of a later epoch than
+    /// this. So an `addressed_only` receiver's runs are as long as any other's.
+    pub fn pass(&mut self, from: (Seq, Epoch), passage: impl Passage) {
+        self.is_stirred |= self.received.pass(from, passage);
     }
 
     /// The first number that the log holds and the receiver has not had, or else one past the log's end.

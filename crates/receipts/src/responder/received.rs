@@ -73,6 +73,32 @@ impl Received {
         Some(seqs)
     }
 
+    /// Fills its gaps from `seq` on with batches that are for others, and of no later epoch than this one. Returns whether
+    /// that has joined two runs. See [`super::Responder::pass`].
+    pub fn pass(&mut self, (mut seq, epoch): (Seq, Epoch), passage: impl super::Passage) -> bool {
+        let mut has_joined = false;
+        loop {
+            let before =
+                self.runs.range(..=seq).next_back().map(|(_, run)| *run).filter(|run| seq <= run.end);
+            let start = before.map_or(seq, |run| run.end);
+            let end = self.runs.range(start..).next().map_or(Seq::MAX, |(&first, _)| first);
+            let history = before.map_or(0, |run| run.history);
+            seq = match passage(start..end, history) {
+                Some((seqs, [follows, reaches])) => {
+                    let epoch = epoch.max(before.map_or(0, |run| run.epoch));
+                    self.insert(Arrival {
+                        seq: seqs.start,
+                        run: Chain { end: seqs.end, follows, history: reaches, epoch },
+                    });
+                    has_joined |= seqs.end == end;
+                    seqs.end
+                }
+                None if end == Seq::MAX => return has_joined,
+                None => end,
+            };
+        }
+    }
+
     /// The runs that start below `end`, the last first.
     pub fn runs_below(&self, end: Seq) -> impl Iterator<Item = Run> {
         self.runs.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })

@@ -20,7 +20,8 @@ use rankcast_wire::{
 use timely::Floor;
 
 use super::{
-    cancelled::Cancelled, clock::Clock, horizon::Horizon, membership::Verdict, opener::Opener, others::Others,
+    accounts::Passage, cancelled::Cancelled, clock::Clock, horizon::Horizon, membership::Verdict,
+    opener::Opener, others::Others,
 };
 use crate::{fetch::Owner, repair::Fetcher, store::Store};
 
@@ -90,7 +91,8 @@ impl Subscription {
         self.liveness.look(clock, self.position.next, horizon.next, out);
         self.prefetch.note_sated(self.credit, out.now);
         let ties = clock.ties_for(|| {
-            store.gaps(self.position.next..horizon.next).any(|gap| !horizon.used(gap).is_empty())
+            let mut lacking = store.gaps(self.position.next..horizon.next).flat_map(|gap| horizon.used(gap));
+            lacking.any(|seqs| others.may_be_sent(seqs))
         });
         if self.ties != *ties {
             self.ties = ties.into_owned();
@@ -131,6 +133,8 @@ impl Subscription {
                     self.position.passed.get_or_insert(self.position.next);
                     self.step_past(batch.history(), out.now);
                 }
+            } else if self.pass_unsent(others, horizon, out.now) {
+                continue;
             } else if let Some((end, cause, head)) = horizon.gap(self.position.next, self.timely) {
                 self.tell_passed(out);
                 // What is on its way is worth waiting for, even though it has expired.
@@ -141,7 +145,7 @@ impl Subscription {
                 if seqs.is_empty() {
                     break;
                 } else if cause == GapCause::Expired {
-                    let may_pass = others.denials.let_pass(seqs.start, self.position.history);
+                    let may_pass = others.let_pass(seqs.start, self.position.history);
                     let passed = others.end_of_run(seqs.start).filter(|_| may_pass);
                     if let Some(next) = passed.map(|next| next.min(seqs.end)) {
                         self.position.passed = Some(seqs.start);
@@ -177,6 +181,22 @@ impl Subscription {
         self.liveness.report(self.position.next, horizon.next, out);
         self.prefetch.replays &= self.liveness.state != Some(StreamState::Live);
         gaps
+    }
+
+    /// Goes past batches that an `addressed_only` receiver is not sent. Returns whether it has moved, or is found to have forked.
+    fn pass_unsent(&mut self, others: &Others, horizon: &Horizon, now: Time) -> bool {
+        let (Some(accounts), next) = (&others.accounts, self.position.next) else { return false };
+        // A restart of the log gives its own notice.
+        let voids = horizon.voids().iter().filter(|void| void.end > next).map(|void| void.start);
+        match accounts.pass((next, self.position.history), voids.fold(Seq::MAX, Seq::min)) {
+            Passage::Barred => return false,
+            Passage::Forked => self.position.forked = true,
+            Passage::To(end, history) => {
+                self.position.passed.get_or_insert(next);
+                self.move_to(end, history, now);
+            }
+        }
+        true
     }
 
     /// Takes no batch that is cancelled, and has its client hand none on.
