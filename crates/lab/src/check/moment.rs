@@ -27,7 +27,7 @@ pub fn usable(conditions: &Conditions) -> bool {
 pub fn harm(liar: &Liar) -> u32 {
     const UNLIMITED: u32 = 256;
     match (liar.kind, liar.rank) {
-        (LieKind::Delay | LieKind::Drop | LieKind::NoStatement | LieKind::FalseWord, _) => 0,
+        (LieKind::Delay | LieKind::Drop | LieKind::Omit | LieKind::NoStatement | LieKind::FalseWord, _) => 0,
         (LieKind::FlipBit, _) => 1,
         (LieKind::Forge | LieKind::Replay | LieKind::Malformed, _) => UNLIMITED,
         (_, Rank::Unlimited) => UNLIMITED,

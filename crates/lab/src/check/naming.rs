@@ -184,8 +184,9 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
             offences.exposed.push(told.at);
         }
     }
-    let withholds =
-        |liar: &&Liar| matches!(liar.kind, LieKind::Delay | LieKind::Drop) || liar.accuse.is_some();
+    let withholds = |liar: &&Liar| {
+        matches!(liar.kind, LieKind::Delay | LieKind::Drop | LieKind::Omit) || liar.accuse.is_some()
+    };
     let spans = judge.scenario().liars.iter().filter(|liar| liar.relay == relay).filter(withholds);
     let starts = spans.map(|liar| judge.records.manifest.zero + micros(liar.from));
     offences.began = starts.chain(offences.began).min();

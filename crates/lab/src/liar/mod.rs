@@ -150,7 +150,7 @@ impl Machine for Lying {
         }
         if let Some(stream) = self.stream {
             self.rejoiner.rejoin(&mut out.io.actions);
-            withhold::drop_data(&self.relay, stream, &mut out.io.actions);
+            withhold::drop_data(&self.relay, stream, &mut out.io.actions, out.io.now);
             self.words.say(&self.relay, stream, &mut out.io);
             self.parcels.rewrite(&self.relay, &mut self.choices, &mut self.confessions, out);
             extracts::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);

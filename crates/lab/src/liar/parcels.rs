@@ -370,7 +370,10 @@ fn are_twins(relay: &Relay, one: (LinkId, &[Bytes]), other: (LinkId, &[Bytes])) 
 }
 
 pub fn alters_packets(script: &Script) -> bool {
-    !matches!(script.liar.kind, LieKind::Repair | LieKind::Delay | LieKind::Drop | LieKind::FalseWord)
+    !matches!(
+        script.liar.kind,
+        LieKind::Repair | LieKind::Delay | LieKind::Drop | LieKind::Omit | LieKind::FalseWord
+    )
 }
 
 /// The packets of a slice that a liar alters.

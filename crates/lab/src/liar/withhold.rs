@@ -3,7 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rankcast_carry::{ExtractParcel, Parcel};
-use rankcast_order::{frames::join, message::RepairMessage};
+use rankcast_order::{
+    frames::join,
+    message::{HeadMessage, RepairMessage},
+};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Action, Outbox, Seq, Time, Topic, decode};
 
@@ -15,38 +18,52 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 /// How often a lane that holds traffic looks whether its script has ended.
 const POLL: Duration = Duration::from_millis(20);
 
-/// Drops live traffic and repairs, a flight at a time. Heads, plans and reports go on.
-pub fn drop_data(relay: &Relay, stream: StreamId, actions: &mut Vec<Action>) {
+/// Drops what each script leaves out. Plans and reports go on.
+pub fn drop_data(relay: &Relay, stream: StreamId, actions: &mut Vec<Action>, now: Time) {
     for (index, script) in relay.scripts.iter().enumerate() {
-        if script.liar.kind == LieKind::Drop && script.is_running() {
+        let kind = script.liar.kind;
+        if matches!(kind, LieKind::Drop | LieKind::Omit) && script.is_running() {
             let dropped = |action: &Action| {
+                let other = || if kind == LieKind::Drop { repaired(action) } else { word(action, now) };
                 is_for_victim(relay, script, action)
-                    && flight(action)
-                        .is_some_and(|seq| is_drawn(relay, index, stream, seq) && script.log.claim())
+                    && live(action)
+                        .or_else(other)
+                        .is_some_and(|it| is_drawn(relay, index, stream, it) && script.log.claim())
             };
             actions.retain(|action| !dropped(action));
         }
     }
 }
 
-/// The first number of the flight that an action carries data of.
-fn flight(action: &Action) -> Option<Seq> {
-    let repair = |bytes: &[u8]| match decode(bytes)? {
-        RepairMessage::Batches { header, .. } => Some(header),
-        _ => None,
-    };
-    let header = match action {
-        Action::Frames { frames, .. } => match join(frames) {
-            Some(joined) => repair(&joined.bytes)?,
-            None => match ExtractParcel::parse(frames) {
-                Some(parcel) => parcel.signed.header,
-                None => Parcel::parse(frames)?.label.header,
-            },
-        },
-        Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,
-        _ => return None,
+/// The first number of the flight that an action feeds.
+fn live(action: &Action) -> Option<Seq> {
+    let Action::Frames { frames, .. } = action else { return None };
+    let header = match ExtractParcel::parse(frames) {
+        Some(parcel) => parcel.signed.header,
+        None => Parcel::parse(frames)?.label.header,
     };
     Some(header.peek().ok()?.first)
+}
+
+/// The same for one that repairs it.
+fn repaired(action: &Action) -> Option<Seq> {
+    let message = match action {
+        Action::Frames { frames, .. } => decode(&join(frames)?.bytes)?,
+        Action::Message { topic: Topic::Repair, bytes, .. } => decode(bytes)?,
+        _ => return None,
+    };
+    let RepairMessage::Batches { header, .. } = message else { return None };
+    Some(header.peek().ok()?.first)
+}
+
+/// What a heartbeat or a denial is drawn by. Colluders leave out the same heartbeats, and each denial has a new chance.
+fn word(action: &Action, now: Time) -> Option<u64> {
+    let Action::Message { topic: Topic::Head, bytes, .. } = action else { return None };
+    match decode(bytes)? {
+        HeadMessage::Beat { head, .. } => Some(head.peek().ok()?.serial),
+        HeadMessage::Denial(_) => Some(now.0),
+        _ => None,
+    }
 }
 
 fn is_for_victim(relay: &Relay, script: &Script, action: &Action) -> bool {

@@ -92,6 +92,8 @@ pub enum LieKind {
     Delay,
     /// Drops data while it answers liveness checks.
     Drop,
+    /// Leaves single live flights, heartbeats and denials out, and passes the rest on. It answers every repair.
+    Omit,
     /// Says what is not so about a feed or a repair. If that is the end of a feed, it also drops its share of the live flights, and no repair.
     FalseWord,
 }
