@@ -229,3 +229,28 @@ impl Session for Sharing {
         self.tls.export_keying_material(output, label, context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct NoMask;
+
+    impl HeaderKey for NoMask {
+        fn decrypt(&self, _: usize, _: &mut [u8]) {}
+
+        fn encrypt(&self, _: usize, _: &mut [u8]) {}
+
+        fn sample_size(&self) -> usize {
+            16
+        }
+    }
+
+    #[test]
+    fn only_a_packet_of_this_connection_has_a_number() {
+        let packet = |id: &[u8; 6]| [&[0x40][..], MARK, id, &[7], &[0; 19]].concat();
+        let numbering = Numbering { mask: Arc::new(NoMask), opened: Arc::default() };
+        numbering.opened.id.store(id_of(&packet(b"latest")), Relaxed);
+        assert_eq!([b"latest", b"former"].map(|id| numbering.read(&packet(id))), [Some(7), None]);
+    }
+}
