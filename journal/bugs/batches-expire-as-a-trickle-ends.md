@@ -23,3 +23,27 @@ Without the 3 s it also acted under plain loss, and seed 2 of `slow-to-catch-up-
 **Cost.** If a neighbour neither answers nor refuses, a gap's notice can come three declared round trips later. Nothing changes on the wire.
 
 **Test.** `scenarios/fade-to-a-trickle.toml`, with the same load, limits and seeds as when it failed.
+
+## With one flow control
+
+The same scenario came to fail on about 1.5% of seeds. There were two causes, and a sweep of 128 seeds had met neither.
+
+**A plain line passed for a shaper.** The first reading of a flooded trickle is about half its rate. The true reading then looked like a widening, and any later low reading like its end. That is how a token bucket shows, so the link stopped trusting pairs, and took 5 s to find the line wide. Now a line counts as a shaper only if it comes back to within a tenth above its old rate.
+
+| rule | plain line, seeds that lose | cost |
+| --- | --- | --- |
+| Back within 1.6 times the old rate | 8 of 384 | |
+| Small steps are no widening, and a higher narrowing ends the doubt | 0 of 512 | Real shapers climb by small steps too, so two of the link's tests saw floods of 3 and 7 times the rate. |
+| **Back within 1.1 times** | see the test | None seen. |
+
+**A true shaper was slow to be found wide.** With `bucket_kb = 8` on the same fade, over half the seeds lost batches. The pause between loans grew with the round trip, to 2.7 s here.
+
+| loans on a long link | seeds that lose |
+| --- | --- |
+| One large loan, and a pause of 3.3 round trips | 31 of 56 |
+| A small loan first, and a pause of 0.5 s | 47 of 56, and the line was often never found wide. Probably the pause that repays one loan falls within the span that judges the next. |
+| A small loan first, and no pause | 12 of 56 |
+| One large loan, and no pause | 10 of 56 |
+| **One large loan, and a pause of 0.3 to 0.8 s** | 5 to 9 of 112 |
+
+That costs a long shaper with a backlog about 1.7 times its rate in offered bytes, and up to a fifth of them are dropped.

@@ -203,9 +203,10 @@ impl Estimator {
             }
             _ if is_narrower => {
                 // A shaper's token bucket lets a few datagrams through at once, whenever it has been sent less than it may.
+                // It then comes back to its rate. A plain line that was read too low at first stays above that reading.
                 // Jitter makes readings come and go too, but a line that it has blurred delivers far less than they say.
                 let is_shaped = self.probe.is_some()
-                    || self.widened.is_some_and(|(_, rate)| line < rate * WIDER && rate < line * WIDER);
+                    || self.widened.is_some_and(|(_, rate)| line < rate * ALIKE && rate < line * WIDER);
                 // Loans take several round trips, so a line that flaps is better flooded now and then.
                 self.probe = (is_shaped && !self.flaps.is_back_at(now, line) && 2.0 * delivered > line)
                     .then(|| self.probe.take().unwrap_or(Probe::new(now)));

@@ -24,6 +24,8 @@ const FAILED: (f64, Duration) = (0.1, Duration::from_millis(400));
 const DEEPEST: (Duration, f64) = (Duration::from_millis(700), 8.0);
 /// Beyond this round trip a run of loans would outlast a good second, so one loan is large enough to decide.
 const LONG: Duration = Duration::from_millis(250);
+/// The pause between those. Each takes a round trip to judge, and batches may expire while a wide line goes unused.
+const LONG_PAUSE: Duration = Duration::from_millis(600);
 /// An ask is repeated this long after its answer was due.
 const AGAIN: Duration = Duration::from_millis(100);
 
@@ -108,7 +110,8 @@ impl Probe {
                     // A queue holds what a policer drops.
                     let cost =
                         if news.loss > FAILED.0 { (used - passed).min(PASSED.1 * first) } else { failed };
-                    let until = now + sending(cost / FAILED.0).max(FAILED.1);
+                    let until = now
+                        + if news.least > LONG { LONG_PAUSE } else { sending(cost / FAILED.0).max(FAILED.1) };
                     (self.state, self.ask_at, self.passed) = (State::Waiting { until }, until, 0.0);
                     let (arrived, span) =
                         tally.since(self.emptied.replace((tally, sent.all)).map_or(tally, |it| it.0));
