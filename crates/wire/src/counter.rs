@@ -85,7 +85,7 @@ counters! {
     Discarded "discarded" "Batches that came by repair when nobody waited for them any longer",
     Evicted "evicted" "Batches dropped from a full store before all had read them",
     FalseRepairs "false_repairs" "Repairs that failed their check against the source's signature",
-    Questions "questions" "Times that this addressed_only receiver asked the keepers which of some batches were its own",
+    DenialsAsked "denials_asked" "Times that this addressed_only receiver asked the keepers which of some batches were its own",
     Timed "timed" "Batches that reached this receiver, live or by repair",
     DelayMicroseconds "delay_microseconds" "Their delays from the source, summed, as far as the two wall clocks agree",
     Late "late" "Those of them that took more than 50 ms",

@@ -25,7 +25,6 @@ impl Demand<'_> {
             if start >= self.lost {
                 continue;
             }
-            let class = if Some(it.position.next) == front { Class::Current } else { Class::Backlog };
             // Commands are small, so a cut's worth is fetched at once, before the client has shown its pace.
             let mut reach = it.prefetch.appetite().max(MAX_HOLES as u64 / 4).min(share).max(1);
             let (mut wants, mut unaccounted) = (Vec::new(), None);
@@ -37,7 +36,11 @@ impl Demand<'_> {
                 }
                 let run = run.start..run.end.min(run.start + reach);
                 reach -= count(&run);
-                wants.extend(store.gaps(run.clone()).map(|seqs| Want { seqs, class, until: own_life(now) }));
+                wants.extend(store.gaps(run.clone()).map(|seqs| Want {
+                    seqs,
+                    class: Class::Current,
+                    until: own_life(now),
+                }));
                 if reach == 0 || wants.len() >= MAX_HOLES / 2 {
                     it.prefetch.to = run.end;
                     break;
@@ -45,6 +48,9 @@ impl Demand<'_> {
             }
             unaccounted.into_iter().for_each(|seqs| accounts.questions.want(seqs, now));
             wants.truncate(MAX_HOLES / 2);
+            if reach == 0 || Some(it.position.next) != front {
+                wants.iter_mut().for_each(|want| want.class = Class::Backlog);
+            }
             readers.extend((!wants.is_empty()).then_some(Reader { owner: it.owner, weight: 1.0, wants }));
         }
         readers

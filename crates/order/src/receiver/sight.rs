@@ -60,11 +60,13 @@ impl Receiver {
                 let Some((run, is_accounted)) = accounts.unpassed(seq..self.horizon.next).next() else {
                     break;
                 };
-                if !is_accounted {
+                let is_void = self.horizon.is_void(run.start);
+                if !is_accounted && !is_void {
                     accounts.questions.want(run.start..self.horizon.next, out.now);
                     break;
                 }
-                seq = run.start;
+                // Before a void, only the last batch can show the history that others' end with.
+                seq = seq.max(run.start - u64::from(is_void));
             }
             self.supply.fetcher.want(seq, out.now + ASK_LIFE);
         }

@@ -53,7 +53,7 @@ impl super::Accounts {
         self.questions.0.retain(|first, asking| now < asking.until && !self.marks.contains_key(first));
         for (&first, asking) in self.questions.0.iter_mut().filter(|(_, asking)| asking.next_attempt <= now) {
             send_question(first..asking.end, asking.attempts, routes, out);
-            out.count(Counter::Questions, 1);
+            out.count(Counter::DenialsAsked, 1);
             let pause = (SWEEP * (1 << asking.attempts.min(4))).min(HEARTBEAT);
             asking.next_attempt = now + routes.two_round_trips().max(pause);
             // Relays choose their way by the attempt, so it goes on changing.

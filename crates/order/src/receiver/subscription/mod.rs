@@ -188,14 +188,22 @@ impl Subscription {
         let (Some(accounts), next) = (&others.accounts, self.position.next) else { return false };
         // A restart of the log gives its own notice.
         let voids = horizon.voids().iter().filter(|void| void.end > next).map(|void| void.start);
-        match accounts.pass((next, self.position.history), voids.fold(Seq::MAX, Seq::min)) {
-            Passage::Barred => return false,
-            Passage::Forked => self.position.forked = true,
-            Passage::To(end, history) => {
-                self.position.passed.get_or_insert(next);
-                self.move_to(end, history, now);
+        let limit = voids.fold(Seq::MAX, Seq::min);
+        let (end, history) = match accounts.pass((next, self.position.history), limit) {
+            Passage::To(end, history) => (end, history),
+            Passage::Forked => {
+                self.position.forked = true;
+                return true;
             }
-        }
+            Passage::Barred => {
+                // A batch that the log has lost will never show the history before it.
+                let end = accounts.end_of_others(next).map(|end| end.min(limit));
+                let Some(end) = end.filter(|&end| end > next && horizon.is_void(end)) else { return false };
+                (end, 0)
+            }
+        };
+        self.position.passed.get_or_insert(next);
+        self.move_to(end, history, now);
         true
     }
 
