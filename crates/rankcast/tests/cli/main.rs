@@ -1,6 +1,7 @@
 //! The commands and the client API, against real processes.
 
 mod access;
+mod addressed_only;
 mod addresses;
 mod ages;
 mod clients;

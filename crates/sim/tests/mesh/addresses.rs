@@ -16,11 +16,11 @@ use rankcast_wire::{
 
 use crate::tamper::{rig_with, tampered};
 
-const STREAM: Lane = Lane::Stream(StreamId(0));
+pub const STREAM: Lane = Lane::Stream(StreamId(0));
 
-struct Grid {
-    world: World,
-    mesh: Mesh,
+pub struct Grid {
+    pub world: World,
+    pub mesh: Mesh,
 }
 
 fn sample(format: Format) -> Sample {
@@ -30,13 +30,13 @@ fn sample(format: Format) -> Sample {
     sample
 }
 
-fn with_east(mut sample: Sample, member: &str) -> Sample {
+pub fn with_east(mut sample: Sample, member: &str) -> Sample {
     sample.draft.nodes.iter_mut().find(|node| node.name == member).unwrap().groups = vec!["east".into()];
     sample
 }
 
 impl Grid {
-    fn new(mesh: Mesh) -> Self {
+    pub fn new(mesh: Mesh) -> Self {
         let mut world = World::new(1, Box::new(machine));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
@@ -47,11 +47,11 @@ impl Grid {
         grid
     }
 
-    fn id(&self, name: &str) -> NodeId {
+    pub fn id(&self, name: &str) -> NodeId {
         self.mesh.node_named(name).unwrap()
     }
 
-    fn wait(&mut self, seconds: u64) -> Vec<Answer> {
+    pub fn wait(&mut self, seconds: u64) -> Vec<Answer> {
         let limit = self.world.now() + Duration::from_secs(seconds);
         let answer = |it| if let Happening::Reply(_, reply) = it { Some(reply.answer) } else { None };
         std::iter::from_fn(|| self.world.run_until(limit)).filter_map(answer).collect()
@@ -61,7 +61,7 @@ impl Grid {
         self.offer_bytes(source, request, to, valid_for_ms, 48_000);
     }
 
-    fn offer_bytes(
+    pub fn offer_bytes(
         &mut self,
         source: &str,
         request: u64,
@@ -83,7 +83,13 @@ impl Grid {
         self.world.request(self.id(source), STREAM, Request::Publish { ticket: request, publish });
     }
 
-    fn is_committed(&mut self, source: &str, request: u64, to: &[&str], valid_for_ms: Option<u32>) -> bool {
+    pub fn is_committed(
+        &mut self,
+        source: &str,
+        request: u64,
+        to: &[&str],
+        valid_for_ms: Option<u32>,
+    ) -> bool {
         self.offer(source, request, to, valid_for_ms);
         match &self.wait(1)[..] {
             [Answer::Outcome(Outcome::Committed(_)) | Answer::Addressed(..)] => true,
@@ -92,7 +98,7 @@ impl Grid {
         }
     }
 
-    fn apply(&mut self, mesh: Mesh) {
+    pub fn apply(&mut self, mesh: Mesh) {
         self.world.request(
             self.id("r"),
             Lane::Mesh,
@@ -112,11 +118,11 @@ impl Grid {
     }
 
     /// What a receiver's subscriber gets for each number.
-    fn read(&mut self, receiver: NodeId) -> Vec<String> {
+    pub fn read(&mut self, receiver: NodeId) -> Vec<String> {
         self.read_from(receiver, Start::At(1))
     }
 
-    fn subscribe(&mut self, receiver: NodeId, from: Start) -> Vec<Answer> {
+    pub fn subscribe(&mut self, receiver: NodeId, from: Start) -> Vec<Answer> {
         self.world.request(
             receiver,
             STREAM,
@@ -125,7 +131,7 @@ impl Grid {
         self.wait(5)
     }
 
-    fn read_from(&mut self, receiver: NodeId, from: Start) -> Vec<String> {
+    pub fn read_from(&mut self, receiver: NodeId, from: Start) -> Vec<String> {
         let got = |answer| match answer {
             Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
             Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
@@ -391,7 +397,7 @@ fn a_liar_cannot_have_an_expired_command_passed_over_and_widens_the_gap_only_as_
     }
 }
 
-fn keeping_little(format: Format) -> Sample {
+pub fn keeping_little(format: Format) -> Sample {
     let mut sample = sample(format);
     sample.draft.streams[0].keep_s = Some(0);
     sample

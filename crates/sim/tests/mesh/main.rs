@@ -1,5 +1,6 @@
 //! The mesh lane's work, seen from outside: link reports, new plans and new topologies.
 
+mod addressed_only;
 mod addresses;
 mod ages;
 mod blame;
