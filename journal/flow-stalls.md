@@ -47,7 +47,7 @@ The window alone is in `catch-up-over-a-link-that-stalls`. Before, the receiver 
 
 Real, with stalls of 60 ms in nodes and lines, one run each: all but the window lost 869, and all but the messages lost 29. With everything, two runs lost 0 and 4.
 With stalls of 100 ms one run lost 206, **and the line had room for them.** A sender that runs for a quarter of the time and makes up 50 ms can use 81% of its line. Less loss and headers, that is 990 kB/s, or twice the need.
-[Longer stalls](#longer-stalls) has what was tried on real processes, and [the last section](#the-loss-in-the-simulator) what mended the simulated loss.
+[Longer stalls](#longer-stalls) has what was first tried on real processes, [the next section](#the-loss-in-the-simulator) what mended the simulated loss, and [the last](#the-loss-on-real-processes) what mended the real one.
 
 ## Telling a stall from a queue
 
@@ -101,7 +101,7 @@ So the failure was not reproduced. `starved-mesh-at-twice-its-knee` had means of
 
 ## Longer stalls
 
-**None of the changes below is in the product, and the later mends have not been run on real processes.** Each figure is the batches that the far receiver lost of about 1,300 in one real run of the chain. Up to eight runs shared four cores of a busy host, and runs of one build differ by several hundred.
+**None of the changes below is in the product.** Each figure is the batches that the far receiver lost of about 1,300 in one real run of the chain. Up to eight runs shared four cores of a busy host, and runs of one build differ by several hundred.
 
 | real, side by side | stalls of 60 ms | of 100 ms |
 | --- | --- | --- |
@@ -187,3 +187,40 @@ And with 150 ms of delay, a line of 80 Mbit/s that is declared as 1,000 kept a q
 With the load kept up for all 75 s, some seeds used to catch up later than the lab allows when batches are kept for long. The lab's room takes no account of stalls, so part of that may be the judge's. That was not run again.
 
 **Checks of the last build.** The link's 131 tests and the 242 of delivery pass. In a release build, all 199 scenarios hold on their own seeds, and 36 of stalls, shared queues, long trunks, fades, jitter and loss hold on six or seven more each.
+
+## The loss on real processes
+
+The mends above were not enough for the real chain. With stalls of 100 ms it still lost 0, 71, 111, 216, 277 and 294 batches in six runs, and with 60 ms it lost 0, 0 and 2.
+Six to nine runs shared six cores of a busy host. A trace of each link, once a second, showed three causes. The commit "Try mends for the stalled chain on real processes" has the switches and the traces.
+
+1. **The floor was too low, and often off.** The middle link's least round trip was 87 ms, its usual one 220, and the estimate of a stall 80 to 250. The estimate is of how far round trips *swing*. But a real process runs for only a quarter of the time,
+   so even the prompt round trips have waited. The floor applied only while one swing explained the usual round trip, and the window fell to 49 kB. It now allows for three swings.
+2. **The sender lost its credit.** It may make up for 50 ms after a stall, but only while more waits in its queue. A relay's own input comes in rushes, so the queue ran empty between them, and the credit fell to 4 ms.
+   With no window at all, the link sent 850 to 900 kB/s. With the credit kept it sent 1,050, and the arithmetic allows 1,137. A bucket now keeps its credit for as long as the host's timers are usually late.
+3. **A later reader took half of the line,** although its batches had 20 s longer to live. A backlog that has used half of its batches' life, and has less than the retention time left, now gets eight times its share.
+
+| real, stalls of 100 ms | batches lost in each run | the slowest batch, s |
+| --- | --- | --- |
+| before | 111, 277, 294 | 41 to 53 |
+| no window, and no frames on tight links, as a bound | 0, 0, 0 | 30 to 39 |
+| the same, and all credit is always kept | 0, 0, 117 | 28 to 38 |
+| two swings and the credit, with equal shares | 0, 0, 150 | 30 to 48 |
+| one swing, the credit and the shares | 0, 0, 1 | 31 to 40 |
+| three swings and the shares, without the credit | 0, 0, 11 | 30 to 45 |
+| two swings, the credit and the shares | 0, 0, 0 | 29 to 34 |
+| **three swings, the credit and the shares** | **0 in ten runs** | 28 to 36 |
+| the same, with stalls of 60 ms | 0 in four | 26 to 29 |
+| the same, with the credit as it is in the product | 0 in six | 27 to 36 |
+
+So no two of the three are enough. In the simulator, the cut at 38 s lost in 2 seeds of 12, and now holds on 16 of 16. It is `chain-with-long-stalls-is-cut-again-soon`.
+In about half of the runs, before and after, the far subscriber had every batch at the end, and was still told that it was behind. The stalls had not ended then. That was not traced.
+
+**What failed.**
+
+- The bucket first found stalls by itself, when it was spent 16 ms later than it could have been. A window that closes looks the same, and the extra credit flooded a faded shaper until its session ended. The worker already measures how late it wakes, so the bucket takes that.
+- The first rule for shares favoured the hindmost reader. A timely reader further ahead has a shorter life, and then lost batches. So the rule goes by each reader's own time left.
+- A receiver could search the topology for a narrow link anywhere on its way, and lift its bound on reach. That was built, and not kept: with a wide last hop, 36 seeds held without it at a cut of 41 s, 12 at 38 s, and 4 with five times the stream.
+  `chain-with-long-stalls-ends-in-a-wide-link` guards that.
+
+**What is left is arithmetic.** The receiver needs about 775 kB/s to outlast the second outage. A host that stands still for up to *s* ms, and then runs for up to a third of that, loses (*s* − 50)² / 2*s* in each 2*s*/3.
+That leaves it 990 kB/s at 100 ms, and 775 at about 140 ms. Beyond that the chain has no room, unless a sender makes up for more than a line's queue is sure to hold.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_wire::Time;
 
-/// Room that nothing wanted is kept this long.
+/// Room that nothing wanted is kept this long, on a host whose timers are on time.
 pub(super) const BURST: Duration = Duration::from_millis(4);
 /// A sender may run this far ahead, so that a fast link sends batches, and not single datagrams.
 pub(super) const AHEAD: Duration = Duration::from_micros(500);
@@ -17,13 +17,15 @@ pub(crate) struct Bucket {
     kept: Duration,
     /// Room that something waited for is kept this long, or a full link would never make up for a late timer.
     late: Duration,
+    /// Other room is kept this long.
+    idle: Duration,
     /// The most bytes that are kept.
     depth: f64,
 }
 
 impl Bucket {
     pub fn new(rate: f64, depth: f64, late: Duration) -> Self {
-        Self { rate, free_at: 0.0, kept: BURST, late, depth }
+        Self { rate, free_at: 0.0, kept: BURST, late, idle: BURST, depth }
     }
 
     pub fn rate(&self) -> f64 {
@@ -36,6 +38,12 @@ impl Bucket {
             self.free_at = now.0 as f64 + (self.free_at - now.0 as f64) * self.rate / rate;
         }
         self.rate = rate;
+    }
+
+    /// Takes how late the host's timers usually are. Work then comes in rushes, and a queue that ran empty in one says nothing
+    /// of the next.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.idle = lag.min(self.late).max(BURST);
     }
 
     pub fn ready_at(&self) -> Time {
@@ -57,7 +65,7 @@ impl Bucket {
     /// Takes so many bytes, behind which `more_wait` or none do.
     pub fn spend(&mut self, now: Time, bytes: usize, more_wait: bool) {
         self.free_at = self.start(now) + 1e6 * bytes as f64 / self.rate;
-        self.kept = if more_wait { self.late } else { BURST };
+        self.kept = if more_wait { self.late } else { self.idle };
     }
 
     fn start(&self, now: Time) -> f64 {

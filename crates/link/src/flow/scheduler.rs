@@ -84,6 +84,11 @@ impl Scheduler {
         self.probe = probes.then(|| self.probe.unwrap_or_default());
     }
 
+    /// See [`Bucket::set_lag`].
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.bucket.set_lag(lag);
+    }
+
     /// Lets so many bytes go beyond the rate, `until` then.
     pub fn lend(&mut self, bytes: f64, until: Time) {
         self.loan = (bytes, until);
@@ -202,6 +207,7 @@ impl Scheduler {
     pub fn reset(&mut self, now: Time) {
         self.queues = Default::default();
         self.set_rate(now, self.declared, false);
+        self.bucket.set_lag(Duration::ZERO);
         self.bucket.spend(now, 0, false);
     }
 

@@ -30,6 +30,9 @@ const LASTING: Duration = Duration::from_millis(500);
 /// Under heavy loss, a round shows a queue only with so many acknowledgements. Any one may be late for want of those before it,
 /// or have come in a copy. But a queue delays them all.
 const CONFIRMING: u32 = 8;
+/// [`Stalls`] measures how far round trips swing. Where both hosts and the line stand still for much of the time, even the prompt
+/// ones have waited, so a round trip may be so many swings longer than the least.
+const STALLS_MET: u32 = 3;
 /// A burst holds a few proofs, and is less than a busy flight, which goes at once too.
 const MOST_BURST: usize = 256 << 10;
 /// A neighbour may have so many bytes unacknowledged for each second of round trip, and this many on any path. All that
@@ -242,7 +245,7 @@ impl Window {
             _ if path.rate < FASTEST_TIMED && self.is_held_up_by_stalls() => {
                 // A shaper that has just faded passes for stalls, before the link's rate has followed it.
                 let delivered = path.far.arrivals.map_or(0.0, |far| f64::from(far.delivered));
-                path.rate.min(2.0 * delivered) * (self.base() + self.stalls.longest).as_secs_f64()
+                path.rate.min(2.0 * delivered) * self.stalled_round_trip().as_secs_f64()
             }
             _ => 0.0,
         };
@@ -318,7 +321,12 @@ impl Window {
 
     /// Whether there are stalls, and they account for all that the usual round trip has beyond the least.
     fn is_held_up_by_stalls(&self) -> bool {
-        self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest
+        self.stalls.longest > TARGET && self.smoothed <= self.stalled_round_trip()
+    }
+
+    /// The longest round trip that stalls explain.
+    fn stalled_round_trip(&self) -> Duration {
+        self.base() + STALLS_MET * self.stalls.longest
     }
 
     /// A round trip with no queue, and the queue that messages may add.

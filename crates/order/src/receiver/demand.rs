@@ -15,6 +15,8 @@ use crate::{
 
 /// Beside anyone else, replays get one of so many parts. New ones may keep coming, so no fair share of theirs would ever end.
 const REPLAY_PARTS: f64 = 8.0;
+/// A backlog that is at risk gets so many times its share, as the others' batches can wait.
+const AT_RISK_WEIGHT: f64 = 8.0;
 
 pub(super) struct Demand<'a> {
     pub known: &'a Known,
@@ -129,6 +131,10 @@ fn weigh(readers: &mut [(&Subscription, Reader)]) {
                 _ => 1.0,
             };
             sum += reader.weight;
+        }
+        for (_, reader) in group.iter_mut().filter(|(it, _)| it.prefetch.is_at_risk && !replays) {
+            sum += (AT_RISK_WEIGHT - 1.0) * reader.weight;
+            reader.weight *= AT_RISK_WEIGHT;
         }
         group.into_iter().for_each(|(_, reader)| reader.weight *= parts / sum);
     }

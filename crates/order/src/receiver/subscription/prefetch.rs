@@ -39,6 +39,8 @@ pub(in crate::receiver) struct Prefetch {
     run: u64,
     pace: Pace,
     risk: Risk,
+    /// Whether its backlog is well into its batches' life, and an outage within the retention time would cost it some.
+    pub is_at_risk: bool,
 }
 
 impl Prefetch {
@@ -104,6 +106,7 @@ impl Prefetch {
         let quarters = if is_front { 3 } else { 2 };
         let is_late = lag > routes.batches_in(life * quarters / 4)
             || first > 1 && 4 * lag > u64::from(quarters) * horizon.lag(first);
+        self.is_at_risk = is_late && lag + routes.batches_in(routes.mesh.retention) > horizon.lag(first);
         self.risk = match self.risk {
             Risk::Expiring { .. } if waits => Risk::Expiring { at: now },
             Risk::Expiring { at } if now < at + ASK_LIFE && lag > routes.near_the_head() => self.risk,
