@@ -33,6 +33,7 @@ pub(crate) struct Control {
     /// When the line was timed, until a sample has shown its queue, and when a ping last asked for one.
     timed_at: Option<Time>,
     pinged: Time,
+ traced: Time,
     /// When the last packet that QUIC has lost was sent, and until when losses are from before a limit was found.
     lost_sent: Time,
     flooded_until: Time,
@@ -57,7 +58,7 @@ impl Control {
             queue,
             timed_at,
             pinged,
-            lost_sent,
+ traced: now,            lost_sent,
             flooded_until,
             loss,
             counts: Fates::counts(*gate.health()),
@@ -178,6 +179,8 @@ impl Control {
         (sender.repeats.loss, sender.repeats.round_trip) =
             (self.expected.0, sender.window.base().max(terms.round_trip + terms.full_exchange()));
 
+        static TR: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TR").is_ok());
+        if *TR && now >= self.traced + Duration::from_millis(900) && terms.rate().is_finite() && sending.all > 25e3 { self.traced = now; eprintln!("L {} rt{:?} sent {:.0}k feed {:.0}k rate {:.0}k loss {:.2} hold {}/{} line {:.0?} {}", now.0 / 100_000 % 10000, terms.round_trip, sending.all / 1e3, sending.feed / 1e3, self.estimator.rate() / 1e3, loss, conditions.near.hold.as_millis(), conditions.far.hold.as_millis(), self.estimator.line(), sender.window.trace()); }
         let (limit, spacing) = (self.paces()[0], gate.spacing());
         let is_used = now < spacing.timed.max(gate.framed_at()) + LATELY
             || limit.is_some()

@@ -19,6 +19,7 @@ mod window;
 
 use std::time::Duration;
 
+pub(crate) use window::knob;
 pub(crate) use acks::Acks;
 pub(crate) use connection::{Arrival, Connection};
 pub(crate) use endpoint::Endpoint;

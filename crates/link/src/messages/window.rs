@@ -104,7 +104,9 @@ pub(crate) struct Window {
     pace: Bucket,
 }
 
+pub(crate) fn knob(b: u32) -> bool { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |k| k.parse().unwrap())); b & *K != 0 }
 impl Window {
+ pub fn trace(&self) -> String { format!("W {:.0}k fl {}k {:.5} base {:?} sm {:?} st {} bl {} pace {:.0}k", self.size / 1e3, self.flight / 1000, format!("{:?}", self.phase), self.base().as_millis(), self.smoothed.as_millis(), self.stalls.longest.as_millis(), self.is_backlogged, self.pace.rate()/1e3) }
     pub fn new(terms: &Terms) -> Self {
         Self {
             packet: terms.max_datagram as f64,
@@ -124,7 +126,7 @@ impl Window {
             flight: 0,
             is_backlogged: false,
             burst: 0,
-            pace: Bucket::new(UNLIMITED, MOST_BURST as f64, HOLD / 2),
+            pace: Bucket::new(UNLIMITED, MOST_BURST as f64, if knob(8) { HOLD } else { HOLD / 2 }),
         }
     }
 
@@ -233,9 +235,11 @@ impl Window {
             _ if path.rate < FASTEST_TIMED && self.is_held_up_by_stalls() => {
                 // A shaper that has just faded passes for stalls, before the link's rate has followed it.
                 let delivered = path.far.arrivals.map_or(0.0, |far| f64::from(far.delivered));
-                path.rate.min(2.0 * delivered) * (self.base() + self.stalls.longest).as_secs_f64()
+                path.rate.min(2.0 * delivered) * self.stalled_round_trip().as_secs_f64()
             }
             _ => 0.0,
+        };
+        let least = match least { _ if knob(2) && path.rate.is_finite() => most, it => it,
         };
         // A tenth of the feed adds little to a path that is full.
         let share = path.feed_rate.min(path.rate) / 10.0 * (longest + TARGET).as_secs_f64();
@@ -309,7 +313,13 @@ impl Window {
 
     /// Whether there are stalls, and they account for all that the usual round trip has beyond the least.
     fn is_held_up_by_stalls(&self) -> bool {
-        self.stalls.longest > TARGET && self.smoothed <= self.base() + self.stalls.longest
+        self.stalls.longest > TARGET && self.smoothed <= self.stalled_round_trip()
+    }
+
+    /// The longest round trip that stalls explain. They are measured by how far round trips swing, and where hosts run for only
+    /// a part of the time, even the prompt ones have waited.
+    fn stalled_round_trip(&self) -> Duration {
+        self.base() + (1 + u32::from(knob(64)) + u32::from(knob(512))) * self.stalls.longest
     }
 
     /// A round trip with no queue, and the queue that messages may add.

@@ -15,6 +15,8 @@ use crate::{
 
 /// Beside anyone else, replays get one of so many parts. New ones may keep coming, so no fair share of theirs would ever end.
 const REPLAY_PARTS: f64 = 8.0;
+/// A backlog that is well into its batches' life gets so many times as much as all later ones, whose batches can wait.
+const AT_RISK_PARTS: f64 = 8.0;
 
 pub(super) struct Demand<'a> {
     pub known: &'a Known,
@@ -121,11 +123,13 @@ fn weigh(readers: &mut [(&Subscription, Reader)]) {
         );
         let (count, positions) =
             (group.len() as f64, BTreeSet::from_iter(group.iter().map(|(it, _)| it.position.next)));
+        let is_urgent = !replays && group.first().is_some_and(|(it, _)| it.prefetch.is_at_risk()) && crate::routes::knob(256);
         let mut sum = 0.0;
         for (place, (it, reader)) in group.iter_mut().enumerate() {
             reader.weight = match place {
+                0 if is_urgent => AT_RISK_PARTS * (count - 1.0).max(1.0),
                 0 if positions.len() as u64 >= CATCH_UP => count - 1.0,
-                _ if Some(it.owner) == front => f64::max(sum, 1.0),
+                _ if Some(it.owner) == front && !is_urgent => f64::max(sum, 1.0),
                 _ => 1.0,
             };
             sum += reader.weight;

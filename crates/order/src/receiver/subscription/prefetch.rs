@@ -88,6 +88,11 @@ impl Prefetch {
         self.run = self.run.min(ahead);
     }
 
+    /// Whether it is well into its batches' life, so that one more outage would cost it some.
+    pub fn is_at_risk(&self) -> bool {
+        !matches!(self.risk, Risk::None)
+    }
+
     /// The class of a backlog at `position`, which is `timely` or not, and whose client `waits` for a batch or does not.
     pub fn backlog(
         &mut self,

@@ -254,7 +254,7 @@ impl Downlink {
                 // But spares take room, which is what a backlog lacks on a link that cannot carry it at top speed.
                 let is_tight =
                     out.path(self.link).rate.is_some_and(|rate| rate < CATCH_UP * routes.load as u64);
-                let busy = (busy || pass.is_busy) && (!is_tight || out.is_overloaded());
+                let busy = (busy || pass.is_busy) && (!is_tight || out.is_overloaded() && !crate::routes::knob(4));
                 let is_in_vain = self.unacked.failing_since.is_some_and(|since| now >= since + 3 * ASK_LIFE);
                 if is_in_vain || !busy && self.unacked.loss > 0.5 {
                     (self.unacked.loss, self.unacked.failing_since) = (0.0, None);
@@ -296,6 +296,8 @@ impl Downlink {
                 (parcel[0].seq()..parcel[parcel.len() - 1].seqs().end, pass.packer.parcel(&parcel, form))
             }
         };
+        static TR: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TA").is_ok());
+        if *TR { eprintln!("A {} {} {} s{} {:?} framed {} {:?} {}B unacked {}", out.now.0 / 1000 % 1000000, pass.routes.mesh.nodes[&pass.routes.node].name, pass.routes.mesh.nodes[&peer.node].name, pass.routes.stream.0, covered, form.cut.is_some(), form.priority, packed.bytes, self.unacked.len()); }
         self.quota.0.charge(out.now, count(&covered));
         self.served.add(count(&covered), pass.routes.two_round_trips() + HOLD, out.now);
         out.count(Counter::RepairsServed, count(&covered));
