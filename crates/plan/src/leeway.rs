@@ -50,14 +50,8 @@ impl Leeway {
             )
         };
         let within_ms = plans.first().map_or(USUAL_WITHIN_MS, |plan| topology.within_ms(plan.stream));
-        let gap = |plan: &Plan| {
-            let tariff = Tariff::new(topology, topology.streams.get(&plan.stream)?, 1.0);
-            plan.full_feeds(topology)
-                .any(Feed::has_copies)
-                .then(|| Duration::from_secs_f64(tariff.copy_gap()))
-        };
         Self {
-            gap: plans.iter().filter_map(gap).max().unwrap_or_default(),
+            gap: flight_gap(plans, topology),
             ample: (AMPLE_BATCHES * within_ms / USUAL_WITHIN_MS) as usize,
             narrow: plans.iter().all(|plan| plan.suits_narrow_flights(topology)),
             slack: plans.iter().map(|plan| slack(plan, topology, within_ms)).min().unwrap_or_default(),
@@ -77,6 +71,8 @@ pub struct Room {
     pub fullest_node: Option<f64>,
     /// On a stream of small batches: what each costs a link beside its length, as so many more bytes.
     pub overhead_bytes: Option<f64>,
+    /// If flights keep this far apart, that overhead is theirs, and batches that come closer together share it.
+    pub flight_gap: Duration,
 }
 
 impl Room {
@@ -108,11 +104,19 @@ impl Room {
         };
         Self {
             overhead_bytes: plans.first().and_then(overhead),
+            flight_gap: flight_gap(plans, topology),
             fullest_link: plans.first().map_or(0.0, |plan| f64::from(plan.fill_permille) / 1000.0),
             are_links_capped: plans.iter().all(is_capped),
             fullest_node: None,
         }
     }
+}
+
+/// The least time from one flight to the next, which the price of signed copies counts on.
+fn flight_gap(plans: &[Plan], topology: &Topology) -> Duration {
+    let copied = plans.iter().find(|plan| plan.full_feeds(topology).any(Feed::has_copies));
+    let stream = copied.and_then(|plan| topology.streams.get(&plan.stream));
+    Duration::from_secs_f64(stream.map_or(0.0, |stream| Tariff::new(topology, stream, 1.0).copy_gap()))
 }
 
 fn slack(plan: &Plan, topology: &Topology, within_ms: u32) -> Duration {

@@ -1,8 +1,8 @@
 //! What a feed costs on the wire, every overhead counted.
 
 use rankcast_topology::{
-    BundledFlight, Code, Format, Link, LinkId, MAX_BUNDLED_BYTES, NodeId, OwnRate, RECORD_BYTES, Stream,
-    Topology,
+    BundledFlight, Code, Format, Link, LinkId, MAX_BATCH_BYTES, MAX_BUNDLED_BYTES, NodeId, OwnRate,
+    RECORD_BYTES, Stream, Topology,
 };
 
 use crate::{Feed, Loss, TopUps, cheapest_code, narrow::Scale};
@@ -189,11 +189,14 @@ impl Tariff {
         self.copy_gap.filter(|gap| gap * self.rate > 1.0).unwrap_or(0.0)
     }
 
-    /// If batches are small: the bytes that stand for what any batch costs a link, beside twice its length.
+    /// If batches are small: what a usual one costs a link beside its length, as so many more bytes of a large one.
     pub(crate) fn overhead(&self, carriage: &Carriage) -> Option<f64> {
         let each = self.bytes(self.n, carriage) / self.rate;
         let is_small = carriage.copies || self.is_narrow() || self.generations < self.flight;
-        is_small.then(|| (each / 2.0 - self.batch_bytes).max(RECORD_BYTES as f64))
+        // Parity costs a copy less, the longer it is. A quarter of the largest stands for all that are large.
+        let large = MAX_BATCH_BYTES / 4;
+        let per_byte = if carriage.copies { inline(large, carriage) as f64 / large as f64 } else { 2.0 };
+        is_small.then(|| (each / per_byte - self.batch_bytes).max(RECORD_BYTES as f64))
     }
 
     /// What each packet of a feed's slice comes to in a usual flight.

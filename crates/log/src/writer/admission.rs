@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use rankcast_plan::Room;
-use rankcast_topology::{Stream, StreamId, Topology};
+use rankcast_topology::{RECORD_BYTES, Stream, StreamId, Topology};
 use rankcast_wire::{Budget, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, Time};
 
 /// How far above its declared rate any stream may run for good, so that it can work off a backlog.
@@ -71,8 +71,12 @@ impl Limit {
     }
 
     fn charge(&mut self, len: u32, at: Time, now: Time) {
-        self.budget.charge(at, self.cost(len).min(LONGEST_WAIT_US));
-        self.outsize.charge(now, self.cost(len).saturating_sub(LONGEST_WAIT_US));
+        self.charge_us(self.cost(len), at, now);
+    }
+
+    fn charge_us(&mut self, cost: u64, at: Time, now: Time) {
+        self.budget.charge(at, cost.min(LONGEST_WAIT_US));
+        self.outsize.charge(now, cost.saturating_sub(LONGEST_WAIT_US));
     }
 
     fn owed(&self, now: Time) -> u64 {
@@ -126,7 +130,7 @@ impl Admission {
         self.room = room.unwrap_or(self.room);
         let (rate, usual) = (f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
         (self.usual, self.gap_us) = (usual as u32, 1e6 / rate);
-        let Room { fullest_link, are_links_capped, fullest_node, overhead_bytes } = self.room;
+        let Room { fullest_link, are_links_capped, fullest_node, overhead_bytes, .. } = self.room;
         let (links, nodes) = ((MOST_FILL / fullest_link).max(1.0), fullest_node.map(|fill| MOST_FILL / fill));
         let declared = nodes.zip(topology.keepers_headroom(id)).filter(|_| are_links_capped);
         let lasting = declared.map_or(SLACK, |(nodes, keepers)| nodes.min(links).min(SLACK * keepers));
@@ -218,6 +222,18 @@ impl Admission {
             .for_each(|it| it.budget.charge(now, owed.min(it.burst_us)));
     }
 
+    /// Where flights keep apart, their overhead goes by the time since the last batch. So batches that have queued behind a
+    /// large one cost only their bytes, as they leave together.
+    fn wire_cost(&self, len: u32, now: Time) -> u64 {
+        let Limit { batch_us, byte_us, .. } = self.wire;
+        if self.room.flight_gap.is_zero() {
+            return self.wire.cost(len);
+        }
+        let record_us = byte_us * RECORD_BYTES as f64;
+        let gaps = now.since(self.charged_at).min(self.room.flight_gap).as_micros() as f64 / self.gap_us;
+        (byte_us * f64::from(len) + record_us + (batch_us - record_us) * gaps) as u64
+    }
+
     /// Charges for a batch that has waited since it `arrived`.
     pub fn charge(&mut self, len: u32, arrived: Time, now: Time) {
         if self.limits().iter().all(|limit| limit.owed(now) == 0) {
@@ -225,7 +241,8 @@ impl Admission {
         }
         let since = arrived.max(self.idle_at);
         [&mut self.batches, &mut self.bytes].into_iter().for_each(|limit| limit.charge(len, since, now));
-        [&mut self.peak, &mut self.wire].into_iter().for_each(|limit| limit.charge(len, now, now));
+        self.peak.charge(len, now, now);
+        self.wire.charge_us(self.wire_cost(len, now), now, now);
         (self.charged_at, self.last_len) = (now, len);
         let cost = ((self.gap_us * f64::from(len) / f64::from(self.usual)) as u64).min(LONGEST_WAIT_US);
         self.paid_at = Time(self.paid_at.0.clamp(now.0.saturating_sub(LATE_US), now.0) + cost);
@@ -291,7 +308,7 @@ mod tests {
     #[test]
     fn it_borrows_for_good_only_what_links_nodes_and_disks_all_declare() {
         let ample =
-            Room { fullest_link: 0.1, are_links_capped: true, fullest_node: Some(0.1), overhead_bytes: None };
+            Room { fullest_link: 0.1, are_links_capped: true, fullest_node: Some(0.1), ..Room::default() };
         // The retention time takes 5,357 MB.
         for (keep_mb, room, expected) in [
             (Some(50_000), ample, 2000),
