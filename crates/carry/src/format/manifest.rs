@@ -89,6 +89,12 @@ pub fn frames(
     super::pack::cut(buffer.into(), frame_len)
 }
 
+/// The length of the manifest or the extracts that a frame says it is a shard of.
+pub fn claimed_len(frame: &[u8]) -> Option<usize> {
+    Part::of(Head::parse(frame)?).filter(|part| matches!(part, Part::Manifest | Part::Extracts))?;
+    Some(u32::from_le_bytes(*frame[FRAME_HEAD_BYTES..].first_chunk()?) as usize)
+}
+
 /// The block that a shard belongs to, from its frame's body.
 pub fn block_of(body: &[u8]) -> u8 {
     body.get(SHARD_HEAD_BYTES - 1).copied().unwrap_or(0)

@@ -116,6 +116,11 @@ impl LossDetector {
         self.front = self.front.max(seqs.end);
     }
 
+    /// The feed is bringing a flight that takes long to come whole.
+    pub fn moves(&mut self, now: Time) {
+        self.moved = now;
+    }
+
     /// Takes whether any parent still feeds this node.
     pub fn set_fed(&mut self, is_fed: bool) {
         self.feed = match self.feed {
