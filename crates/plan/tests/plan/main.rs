@@ -1,5 +1,6 @@
 //! Plans, judged by an independent max-flow and by really mixing.
 
+mod addressed;
 mod bursts;
 mod capacity;
 mod conditions;
