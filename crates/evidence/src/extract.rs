@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use rankcast_codec::{Decoder, Encoder, Shape, short};
 use rankcast_plan::StageId;
-use rankcast_topology::{Hash, SecretKey, Signable, Signed, Unverified, Verified};
+use rankcast_topology::{Hash, SecretKey, Signable, Signature, Signed, Unverified, Verified};
 use rankcast_wire::{FlightHeader, Generation, MAX_BATCH_BYTES, Seq, batch_hash, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,10 @@ impl Extract {
     /// Its batches, if it is coded and its errors are within t.
     pub fn correct(&self, header: &Verified<FlightHeader>, decoder: &mut Decoder) -> Option<Generation> {
         let (shape, len) = (self.shape(header)?, self.coding?.len as usize);
+        // Otherwise a few bytes could ask for the decoding of a whole batch.
+        if self.bytes.len() != short::len(shape, len) {
+            return None;
+        }
         let (packets, mut plain) = (short::restore(shape, len, &self.bytes), vec![0; shape.capacity()]);
         decoder.decode(shape, &Vec::from_iter(packets.chunks(shape.packet_len())), &mut plain).ok()?;
         self.read(header, Bytes::copy_from_slice(&plain[..len]))
@@ -112,42 +116,46 @@ impl Signable for ExtractStatement {
     const CONTEXT: &'static str = "rankcast extracts 1";
 }
 
+impl ExtractStatement {
+    fn new(header: &Signed<FlightHeader>, stage: StageId, extracts: &[Extract]) -> Self {
+        let mixed =
+            |it: &Extract| Mixed { generation: it.generation, inputs: Default::default(), root: it.hash() };
+        let (generations, (parents, copied)) = (extracts.iter().map(mixed).collect(), Default::default());
+        Self(Statement { header: header.hash(), stage, parents, generations, copied })
+    }
+}
+
 /// All that one flight has for one receiver, as its parent pushes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedExtracts {
     /// The flight's header.
     pub header: Signed<FlightHeader>,
-    statement: Signed<ExtractStatement>,
+    /// The parent's stage in the flight's plan.
+    pub stage: StageId,
+    /// On the statement, which follows from the rest and so is not sent.
+    signature: Signature,
     /// In the order of their numbers.
     pub extracts: Vec<Extract>,
 }
 
 impl SignedExtracts {
-    /// Signs extracts for one of the stages of the flight's plan.
+    /// Signs extracts with the key of a stage's node.
     pub fn sign(
         header: &Signed<FlightHeader>,
         stage: StageId,
         extracts: Vec<Extract>,
         key: &SecretKey,
     ) -> Self {
-        let mixed =
-            |it: &Extract| Mixed { generation: it.generation, inputs: Default::default(), root: it.hash() };
-        let (generations, (parents, copied)) = (extracts.iter().map(mixed).collect(), Default::default());
-        let statement = Statement { header: header.hash(), stage, parents, generations, copied };
-        let statement = Unverified::sign(ExtractStatement(statement), key).signed().clone();
-        Self { header: header.clone(), statement, extracts }
-    }
-
-    /// The stage that claims to have signed.
-    pub fn stage(&self) -> Option<StageId> {
-        Some(self.statement.peek().ok()?.0.stage)
+        let statement = Unverified::sign(ExtractStatement::new(header, stage, &extracts), key);
+        Self { header: header.clone(), stage, signature: statement.signed().signature(), extracts }
     }
 
     /// A proof, if this one of its extracts is false and a relay has signed for it.
     pub fn proof(&self, extract: &Extract, terms: &Terms) -> Option<Proof> {
-        let cited = Cited { opening: Bytes::new(), packets: encode(extract) };
-        let (statement, replay) =
-            (decode(&encode(&self.statement))?, Some((extract.generation, vec![cited])));
+        let body = encode(&ExtractStatement::new(&self.header, self.stage, &self.extracts));
+        let statement = decode(&encode(&(body, self.signature)))?;
+        let replay =
+            Some((extract.generation, vec![Cited { opening: Bytes::new(), packets: encode(extract) }]));
         Proof { header: self.header.clone(), statement, parents: Vec::new(), replay }.if_sound(terms)
     }
 }

@@ -32,7 +32,7 @@ fn falsify(
     mut parcel: ExtractParcel,
 ) -> Option<ExtractParcel> {
     let (signed, mesh, neighbour) = (&mut parcel.signed, &relay.me.mesh, relay.neighbour(link));
-    let (header, stage) = (signed.header.peek().ok()?, signed.stage()?);
+    let (header, stage) = (signed.header.peek().ok()?, signed.stage);
     let able = |script: &Script| alters_packets(script) && script.is_running() && script.lies_to(neighbour);
     let mut kinds = Vec::new();
     for extract in &mut signed.extracts {

@@ -6,6 +6,7 @@ mod ages;
 mod blame;
 mod convictions;
 mod crowds;
+mod extracts;
 mod flood;
 mod forks;
 mod formats;

@@ -1,0 +1,166 @@
+//! What the parents of an `addressed_only` receiver send it.
+
+use std::time::Duration;
+
+use rankcast_lab::scenario::LieKind;
+use rankcast_plan::report::Report;
+use rankcast_topology::{Format, Role, Sample, StreamId, draft::Capacity};
+use rankcast_wire::{
+    Counter, Event, Lane, LinkFault,
+    api::{Publish, Request},
+};
+
+use crate::{
+    rig::{Rig, payload},
+    tamper::{lying, named, rig_with, suspected},
+};
+
+/// `x` takes only what is addressed to it, over lines of 256 kbit/s from these nodes. `y` takes everything.
+fn grid(uplinks: &[&str], (rate, batch_bytes): (u32, u32)) -> Sample {
+    let sample = Sample::new().stream("s", &["r1", "r2"]).receiver("x", uplinks).receiver("y", &["r1", "r2"]);
+    let mut sample = sample.attach("m", Role::Monitor, &["r1", "r2"]);
+    let draft = &mut sample.draft;
+    (draft.format, draft.streams[0].rate, draft.streams[0].batch_bytes) =
+        (Some(Format::Seven), rate, batch_bytes);
+    let x = draft.nodes.iter_mut().find(|node| node.name == "x").unwrap();
+    (x.addressed_only, x.addressed_rate, x.addressed_bytes) = (true, Some(5), Some(100));
+    for link in draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into())) {
+        (link.capacity_mbit, link.loss) = (Some(Capacity::Both(0.256)), 0.01);
+    }
+    sample
+}
+
+/// Publishes commands of 100 B.
+struct Center {
+    rig: Rig,
+    sent: [usize; 2],
+}
+
+impl Center {
+    fn new(rig: Rig) -> Self {
+        Self { rig: Rig { batch_bytes: 100, ..rig }, sent: [0; 2] }
+    }
+
+    fn send(&mut self, to: &str) {
+        let sent = &mut self.sent[usize::from(to == "y")];
+        *sent += 1;
+        let (payload, request) = (payload(*sent, self.rig.batch_bytes), (self.sent[0] + self.sent[1]) as u64);
+        self.rig.offered.extend((to == "x").then_some(self.rig.world.now()));
+        let publish = Publish {
+            publisher: "p".into(),
+            request,
+            resumes: false,
+            repeats: false,
+            epoch: None,
+            made: None,
+            valid_for_ms: None,
+            to: vec![to.into()],
+            payload,
+        };
+        let (source, lane) = (self.rig.id("s"), Lane::Stream(StreamId(0)));
+        self.rig.world.request(source, lane, Request::Publish { ticket: request, publish });
+    }
+
+    /// Five times a second, it sends `x` so many commands, among so many for `y`. Returns the kbit/s on `x`'s fuller line.
+    fn load(&mut self, seconds: u64, (own, others): (usize, usize)) -> u64 {
+        let x = self.rig.id("x");
+        let uplinks = self.rig.mesh.neighbours(x).to_vec();
+        let bytes =
+            |rig: &Rig| Vec::from_iter(uplinks.iter().map(|far| rig.world.sent_bytes(far.link, far.node)));
+        let before = bytes(&self.rig);
+        for _ in 0..5 * seconds {
+            (0..others).for_each(|_| self.send("y"));
+            (0..own).for_each(|_| self.send("x"));
+            self.rig.wait(200);
+        }
+        let sent = bytes(&self.rig).into_iter().zip(before).map(|(after, before)| after - before);
+        8 * sent.max().unwrap() / 1000 / seconds
+    }
+
+    /// Checks that `x` has all its commands, and returns the worst delay.
+    fn drain(&mut self) -> Duration {
+        self.rig.wait(3000);
+        let delivered = &self.rig.delivered[&self.rig.id("x")];
+        assert_eq!(delivered.len(), self.rig.offered.len());
+        delivered.iter().zip(&self.rig.offered).map(|(at, &offered)| at.since(offered)).max().unwrap()
+    }
+
+    fn count(&self, counter: Counter) -> u64 {
+        self.rig.world.counters(self.rig.id("x"))[counter]
+    }
+
+    fn charged(&self) -> Vec<String> {
+        let charge = |(node, event): &(String, Event)| match event {
+            Event::BadLink { ends, kind: LinkFault::Withholding, .. } if node == "m" => Some(ends.join(">")),
+            _ => None,
+        };
+        Vec::from_iter(std::collections::BTreeSet::from_iter(self.rig.events.iter().filter_map(charge)))
+    }
+}
+
+fn with_liar(uplinks: &[&str], kind: LieKind) -> Center {
+    let wrap = move |honest, me: &_, lane| lying(honest, me, lane, kind);
+    Center::new(rig_with(&grid(uplinks, (1000, 100)), &["r1"], wrap))
+}
+
+#[test]
+fn a_line_carries_its_own_records_of_a_bundle_and_about_what_the_plan_says() {
+    for uplinks in [&["r1", "r2"][..], &["r1"], &["s", "r1"]] {
+        let sample = grid(uplinks, (1000, 100));
+        let report = Report::new(&sample.mesh());
+        assert_eq!((report.headroom, report.lines.len()), (None, uplinks.len()), "its lines cap nothing");
+        let mut center = Center::new(Rig::new(&sample));
+        let (idle, busy) = (center.load(4, (0, 200)), center.load(4, (1, 199)));
+        let needed = report.lines[0].needed_kbit;
+        assert!(
+            idle < 20 && (busy..2 * busy).contains(&needed),
+            "{uplinks:?}: {idle}, {busy} of {needed} kbit/s"
+        );
+        assert!(center.drain() < Duration::from_millis(150));
+        assert_eq!([Counter::SignedCopies, Counter::Repaired].map(|it| center.count(it)), [20, 0]);
+        assert_eq!(center.charged(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_false_extract_names_its_signer_and_costs_no_round_trip() {
+    for uplinks in [&["r1", "r2"][..], &["r1"]] {
+        let mut center = with_liar(uplinks, LieKind::Error);
+        // Only `x` is sent anything to lie about.
+        center.rig.world.kill(center.rig.id("y"));
+        center.load(3, (1, 0));
+        assert!(center.drain() < Duration::from_millis(150));
+        assert_eq!((named(&mut center.rig), center.count(Counter::Repaired)), (vec!["r1".into()], 0));
+        assert_eq!(center.count(Counter::Corrected), if uplinks.len() == 1 { 15 } else { 0 });
+    }
+}
+
+#[test]
+fn false_bytes_under_true_hashes_put_the_link_under_suspicion() {
+    let mut center = with_liar(&["r1", "r2"], LieKind::FalseBytes);
+    center.rig.world.kill(center.rig.id("y"));
+    center.load(3, (1, 20));
+    assert!(center.drain() < Duration::from_millis(150));
+    assert_eq!((named(&mut center.rig), suspected(&mut center.rig)), (vec![], vec!["r1>x".into()]));
+}
+
+#[test]
+fn a_relay_that_withholds_its_own_batches_is_reported_and_the_other_is_not() {
+    let mut center = with_liar(&["r1", "r2"], LieKind::Drop);
+    center.rig.world.kill(center.rig.id("y"));
+    center.load(8, (1, 20));
+    assert!(center.drain() < Duration::from_millis(150));
+    assert_eq!(center.charged(), ["r1>x"]);
+}
+
+#[test]
+fn what_it_has_missed_comes_without_the_rest_of_its_bundles() {
+    let mut center = Center::new(Rig::new(&grid(&["r1", "r2"], (1000, 100))));
+    center.rig.world.kill(center.rig.id("x"));
+    center.load(4, (1, 199));
+    center.rig.start("x");
+    let kbit = 3 * center.load(3, (0, 0));
+    center.drain();
+    assert!(kbit < 20 * 8 * 2, "20 commands took {kbit} kbit");
+    assert_eq!(center.charged(), [""; 0]);
+}
