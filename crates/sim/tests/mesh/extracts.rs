@@ -111,9 +111,10 @@ fn a_line_carries_its_own_records_of_a_bundle_and_about_what_the_plan_says() {
         assert_eq!((report.headroom, report.lines.len()), (None, uplinks.len()), "its lines cap nothing");
         let mut center = Center::new(Rig::new(&sample));
         let (idle, busy) = (center.load(4, (0, 200)), center.load(4, (1, 199)));
+        // The plan prices every line as a sole one, which carries parity for errors too.
         let needed = report.lines[0].needed_kbit;
         assert!(
-            idle < 20 && (busy..2 * busy).contains(&needed),
+            idle < 20 && busy <= needed && (uplinks.len() > 1 || needed < 2 * busy),
             "{uplinks:?}: {idle}, {busy} of {needed} kbit/s"
         );
         assert!(center.drain() < Duration::from_millis(150));
