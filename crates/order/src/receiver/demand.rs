@@ -71,7 +71,10 @@ impl Demand<'_> {
         let (start, due) = (position.max(it.floor.seq), horizon.first(true));
         let lately_expired = if it.timely { due..due } else { self.known.gone..self.known.held.start };
         // What is on its way is worth waiting for even after its expiry. Once anything else is too late, it goes on from what is not.
-        let asked = self.fetcher.asked(start..lately_expired.end);
+        let mut asked = self.fetcher.asked(start..lately_expired.end);
+        if !it.timely {
+            asked.extend(self.fetcher.told(start..lately_expired.end));
+        }
         if store
             .gaps(start.max(it.prefetch.from)..lately_expired.start)
             .any(|gap| asked.gaps(&gap).next().is_some())

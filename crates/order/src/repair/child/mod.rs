@@ -104,6 +104,11 @@ impl Fetcher {
         asks.filter(|(_, ask)| ask.is_standing()).map(|(seqs, _)| seqs).collect()
     }
 
+    /// The runs of `seqs` that some link has been told of. It may have sent them, even if they lie beyond its window.
+    pub fn told(&self, seqs: Range<Seq>) -> impl Iterator<Item = Range<Seq>> {
+        self.uplinks.values().flat_map(move |it| it.statement.told(seqs.clone()))
+    }
+
     /// The neighbours whose holes wait for a full link further up.
     pub fn starved(&self) -> impl Iterator<Item = LinkId> {
         self.waiting.iter().filter(|&(_, &waits)| waits && self.choked).filter_map(|(owner, _)| owner.link())
@@ -308,6 +313,10 @@ impl Fetcher {
             self.uplinks.entry(route.link).or_insert_with(|| Uplink::new(route)).route = route;
         }
         for uplink in self.uplinks.values_mut() {
+            // A line that has just widened carries far more than its window. What expires on the way is still of use.
+            for seqs in Vec::from_iter(uplink.statement.told(0..gone)) {
+                uplink.adopt(seqs, &self.wanted, now);
+            }
             let mut unwanted = Vec::new();
             for (seqs, &ask) in uplink.asks.iter() {
                 let cut = if !uplink.is_way {

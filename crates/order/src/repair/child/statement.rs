@@ -65,6 +65,12 @@ impl Statement {
         }
     }
 
+    /// The runs of `seqs` that the parent has been told of, and has neither answered nor refused.
+    pub fn told(&self, seqs: Range<Seq>) -> impl Iterator<Item = Range<Seq>> {
+        let runs = self.told.overlapping(seqs.clone()).map(move |(told, _)| overlap(told, &seqs));
+        runs.filter(|run| !run.is_empty())
+    }
+
     /// Whether the parent pushes this batch, or already has.
     pub fn stands_ahead_of(&self, seq: Seq) -> bool {
         self.told.get(&seq).is_some_and(|&(class, _)| class == Class::Ahead)
