@@ -47,3 +47,20 @@ The same scenario came to fail on about 1.5% of seeds. There were two causes, an
 | **One large loan, and a pause of 0.3 to 0.8 s** | 5 to 9 of 112 |
 
 That costs a long shaper with a backlog about 1.7 times its rate in offered bytes, and up to a fifth of them are dropped.
+
+## Batches that expired on their way
+
+Behind a shaper, 2 seeds of 96 still lost three batches. The trace showed that the parent had sent them 0.3 to 0.9 s before they expired, and that they arrived. The child had withdrawn them meanwhile, and dropped them.
+It went on waiting for an expired batch only if that lay in its window. But a sole parent is told of all holes, and when a trickle widens it sends megabytes beyond a window that was measured on the trickle.
+
+Now a receiver also waits for what a parent has been told of and has not refused, unless its subscriber wants only timely batches. Those numbers become asks when they leave the log, so the same patience bounds them.
+The price is that a silent parent can hold back a notice of expiry for about 6 s.
+
+| build | seeds that lose batches |
+| --- | --- |
+| before | 2 of 96 |
+| waiting only for what no keeper serves any longer | 15 of 192. The refusal of older numbers made the receiver skip those that had lately expired |
+| waiting for those too | 0 of 256 |
+
+One seed of the plain line then showed another cause. Its rate climbed by 1.3 to 1.6 times a report, and took 4 s to reach 350 kB/s. A pair shows at most twice the rate at which it left, and each reading was compared with a rate that had risen since.
+It is now compared with the rate that the link kept while the pair left. Both scenarios then held on 256 seeds.

@@ -199,7 +199,8 @@ impl Estimator {
         match self.line {
             Some(known) if line > known * ALIKE && self.probe.is_none() => {
                 self.widened = self.widened.or((line > known * OUTLIER).then_some((now, known)));
-                self.line = Some(line).filter(|&line| line < (WIDER * known).min(self.declared_rate));
+                // Pairs show twice the rate at which they left, which may be from before the last reading.
+                self.line = Some(line).filter(|&line| line < (WIDER * kept).min(self.declared_rate));
             }
             _ if is_narrower => {
                 // A shaper's token bucket lets a few datagrams through at once, whenever it has been sent less than it may.
