@@ -34,7 +34,7 @@ The same scenario came to fail on about 1.5% of seeds. There were two causes, an
 | --- | --- | --- |
 | Back within 1.6 times the old rate | 8 of 384 | |
 | Small steps are no widening, and a higher narrowing ends the doubt | 0 of 512 | Real shapers climb by small steps too, so two of the link's tests saw floods of 3 and 7 times the rate. |
-| **Back within 1.1 times** | see the test | None seen. |
+| **Back within 1.1 times** | 1 of 384, which the next section mends | None seen. |
 
 **A true shaper was slow to be found wide.** With `bucket_kb = 8` on the same fade, over half the seeds lost batches. The pause between loans grew with the round trip, to 2.7 s here.
 
