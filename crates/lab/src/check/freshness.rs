@@ -79,12 +79,12 @@ fn lag(judge: &mut Judge, subscription: &Subscription, live: &[(Micros, Micros)]
     let who = subscription.label(judge);
     let mut reached =
         subscription.lines.iter().filter_map(|line| Some((line.what.got.next()?, line.at))).peekable();
-    for &Numbered { seq, acknowledged, .. } in
-        subscription.ledger.numbered.iter().filter(|it| subscription.is_for_it(it.seq) == Some(true))
-    {
+    for &Numbered { seq, acknowledged, .. } in &subscription.ledger.numbered {
         while reached.next_if(|&(next, _)| next <= seq).is_some() {}
         let came = reached.peek().map_or(judge.records.end, |&(_, at)| at);
-        if acknowledged.is_some_and(|at| live_during(judge, live, at + NOTICE, came)) {
+        if acknowledged.is_some_and(|at| live_during(judge, live, at + NOTICE, came))
+            && subscription.is_for_it(seq) == Some(true)
+        {
             return judge
                 .fail(Rule::FalseFreshness, || format!("{who}: live while it long lacked batch {seq}"));
         }

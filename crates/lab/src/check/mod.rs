@@ -30,7 +30,7 @@ use ledger::Ledger;
 use rankcast_topology::Role;
 use rankcast_wire::Event;
 use serde::Serialize;
-pub use summary::{BadLink, Latency, Named, Summary};
+pub use summary::{BadLink, HostOutage, Latency, Named, Summary};
 use timeline::Timeline;
 
 use crate::{

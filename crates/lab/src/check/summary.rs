@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{Breaches, Judge, Rule, delivery::Tally, lag, ledger::Ledger, naming::Verdicts};
-use crate::records::{Effect, HostUse, Micros, Usage, seconds};
+use crate::records::{Effect, HostUse, Micros, Outage, Usage, seconds};
 
 pub(super) const ROLES: [Role; 4] = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
 
@@ -41,6 +41,7 @@ pub struct Summary {
     pub latency_ms: Latency,
     pub steady_latency_ms: Latency,
     pub p99_by_second_ms: BTreeMap<usize, f64>,
+    pub steady_max_by_second_ms: BTreeMap<usize, f64>,
     pub delivered_by_second: BTreeMap<usize, u64>,
     pub final_lag_ms: f64,
     pub acknowledge_ms: Latency,
@@ -54,6 +55,7 @@ pub struct Summary {
     pub max_gbit: BTreeMap<Role, f64>,
     pub total_cores: Option<f64>,
     pub hosts: Vec<HostUse>,
+    pub outages: Vec<HostOutage>,
     pub clock_error_ms: Option<f64>,
     pub bare_udp_ms: Latency,
     pub liars: Vec<String>,
@@ -84,6 +86,14 @@ pub struct Named {
     pub after_s: f64,
     /// Seconds from its first.
     pub after_first_s: f64,
+}
+
+/// When the first host did not hear from another, in seconds of the run.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HostOutage {
+    pub host: usize,
+    pub from_s: f64,
+    pub until_s: Option<f64>,
 }
 
 /// A link that operators were told was faulty.
@@ -181,16 +191,21 @@ impl Summary {
             self.delivered += tally.delivered;
             self.expired += tally.expired;
             bytes += tally.bytes;
+            let mut streams = judge.timeline.connected.iter().filter_map(|stream| stream.get(receiver));
+            let is_steady = streams.all(|connected| connected.covers(records.manifest.zero, records.end));
             for (&second, latencies) in &mut tally.latencies {
                 let (worst, mut latency) =
                     (self.p99_by_second_ms.entry(second).or_default(), Latency::default());
                 latency.widen(latencies);
                 *worst = worst.max(latency.p99);
+                if is_steady {
+                    let slowest = self.steady_max_by_second_ms.entry(second).or_default();
+                    *slowest = slowest.max(latency.max);
+                }
             }
             let mut latencies: Vec<_> = tally.latencies.into_values().flatten().collect();
             self.latency_ms.widen(&mut latencies);
-            let mut streams = judge.timeline.connected.iter().filter_map(|stream| stream.get(receiver));
-            if streams.all(|connected| connected.covers(records.manifest.zero, records.end)) {
+            if is_steady {
                 self.steady_latency_ms.widen(&mut latencies);
             }
             let usage = records.usage.get(receiver).map_or(&[][..], Vec::as_slice);
@@ -250,6 +265,10 @@ impl Summary {
     fn add_hosts(&mut self, judge: &Judge) {
         let hosts = &judge.records.hosts;
         self.hosts = hosts.iter().map(|host| host.used.clone()).collect();
+        let time = |at| seconds(at - judge.records.manifest.zero);
+        let outage =
+            |it: &Outage| HostOutage { host: it.host, from_s: time(it.from), until_s: it.until.map(time) };
+        self.outages = judge.records.outages.iter().map(outage).collect();
         let errors: Option<BinaryHeap<_>> = hosts.iter().map(|host| host.clock_error).collect();
         self.clock_error_ms =
             errors.map(|mut all| (0..2).filter_map(|_| all.pop()).sum::<Micros>() as f64 / 1e3);
@@ -309,12 +328,13 @@ impl Summary {
         let zeros = || ROLES.into_iter().map(|role| (role, 0.0)).collect();
         let second = path.split_once('.').and_then(|(_, second)| second.parse().ok());
         let delivered_by_second = second.map(|second| (second, 0)).into_iter().collect();
-        let p99_by_second_ms = second.map(|second| (second, 0.0)).into_iter().collect();
+        let p99_by_second_ms: BTreeMap<_, _> = second.map(|second| (second, 0.0)).into_iter().collect();
         Self {
             cpu_us_per_batch: zeros(),
             max_rss_mb: zeros(),
             max_cores: zeros(),
             max_gbit: zeros(),
+            steady_max_by_second_ms: p99_by_second_ms.clone(),
             p99_by_second_ms,
             delivered_by_second,
             ..Self::default()

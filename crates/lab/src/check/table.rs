@@ -7,7 +7,7 @@ use std::{
 
 use rankcast_topology::Role;
 
-use super::Summary;
+use super::{HostOutage, Summary};
 use crate::records::HostUse;
 
 /// The most names that one row lists.
@@ -87,12 +87,14 @@ impl Summary {
             let percent = cpu_share * 100.0;
             ("host", format!("{host}: {percent:.0}% of {cores} cores, {received_mbit:.0} Mbit/s in and {sent_mbit:.0} out"))
         }));
+        rows.extend(self.outages.iter().map(|HostOutage { host, from_s, until_s }| {
+            let until = until_s.map_or("the end".into(), |until| format!("{until:.2} s"));
+            ("outage", format!("host {host} was silent from {from_s:.2} s to {until}"))
+        }));
         if self.hosts.len() > 1 {
             let (bare, error) = (self.bare_udp_ms, self.clock_error_ms);
-            rows.push((
-                "bare UDP, ms",
-                format!("p50 {:.1}, p99.9 {:.1}, along the longest path", bare.p50, bare.p999),
-            ));
+            let path = format!("p50 {:.1}, p99.9 {:.1}, along the longest path", bare.p50, bare.p999);
+            rows.extend((bare.max > 0.0).then_some(("bare UDP, ms", path)));
             let known = |ms| format!("latencies are right to within {ms:.1} ms");
             rows.push(("clocks", error.map_or("some hosts never heard the first".into(), known)));
         }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Dilated, Effect, HostRecord, Manifest, Micros, Records, SECOND, Stamped};
+use super::{Dilated, Effect, HostRecord, Manifest, Micros, Outage, Records, SECOND, Stamped};
 
 const MANIFEST: &str = "run.json";
 /// How deep to look for hosts' folders.
@@ -100,6 +100,7 @@ impl Folder {
             folder.host(),
             folder.dilation(),
             folder.handed(),
+            folder.outages(),
         ];
         if ours[..3].iter().any(|file| file.exists()) {
             for file in ours.iter().filter(|file| file.exists()) {
@@ -138,6 +139,11 @@ impl Folder {
         self.0.join("dilation.jsonl")
     }
 
+    /// The [`Outage`]s that the first host saw.
+    fn outages(&self) -> PathBuf {
+        self.0.join("outages.jsonl")
+    }
+
     /// When the host's recorders were [`Handed`](super::Handed) the traced batches.
     pub fn handed(&self) -> PathBuf {
         self.0.join("handed.jsonl")
@@ -153,7 +159,7 @@ impl Folder {
         self.0.join("nodes").join(node)
     }
 
-    /// The log of the publisher of the stream whose first source this is.
+    /// The log of the publisher of the stream that is published beside this source.
     pub fn published(&self, source: &str, stream: &str) -> PathBuf {
         self.node(source).join(format!("published-{stream}.jsonl"))
     }
@@ -183,6 +189,11 @@ impl Folder {
         write_lines(&self.manifest(), &[manifest])
     }
 
+    /// Saves the outages that this host saw.
+    pub fn write_outages(&self, outages: &[Outage]) -> Result<()> {
+        write_lines(&self.outages(), outages)
+    }
+
     /// The manifest, once the load has begun.
     pub fn read_manifest(&self) -> Result<Option<Manifest>> {
         Ok(read_lines(&self.manifest())?.pop())
@@ -194,8 +205,9 @@ impl Folder {
         let nodes = scenario.nodes.iter().map(|node| node.name.clone());
         let nodes: Vec<_> = nodes.filter(|node| self.node(node).is_dir()).collect();
         records.faults.extend(read_lines(&self.faults())?);
-        for stream in scenario.streams.iter().filter(|stream| nodes.contains(&stream.sources[0])) {
-            let lines = read_lines(&self.published(&stream.sources[0], &stream.name))?;
+        records.outages.extend(read_lines::<Outage>(&self.outages())?);
+        for stream in scenario.streams.iter().filter(|stream| nodes.contains(stream.publishing_source())) {
+            let lines = read_lines(&self.published(stream.publishing_source(), &stream.name))?;
             records.published.insert(stream.name.clone(), lines);
         }
         let host = read_lines::<HostRecord>(&self.host())?.pop();
@@ -253,12 +265,15 @@ impl Records {
                 .faults
                 .extend(nodes.into_iter().map(|node| Stamped { at: last, what: Effect::Kill { node } }));
         }
-        records.faults.sort_by_key(|fault| fault.at);
-        records.hosts.sort_by_key(|host| host.used.host);
-        let nodes = &records.manifest.scenario.nodes;
-        if let Some(absent) = nodes.iter().find(|node| !records.usage.contains_key(&node.name)) {
-            bail!("{} lacks the records of {}; add its host's folder", path.display(), absent.name);
+        let nodes = records.manifest.scenario.nodes.iter().map(|node| node.name.clone());
+        for absent in Vec::from_iter(nodes.filter(|node| !records.usage.contains_key(node))) {
+            records
+                .write_off(&absent)
+                .with_context(|| format!("{} lacks the records of {absent}", path.display()))?;
         }
+        records.faults.sort_by_key(|fault| fault.at);
+        records.cut_off_silent_hosts();
+        records.hosts.sort_by_key(|host| host.used.host);
         Ok(records)
     }
 
@@ -274,7 +289,7 @@ impl Records {
         scenario.nodes.iter().try_for_each(|node| fs::create_dir(folder.node(&node.name)))?;
         for stream in &scenario.streams {
             let lines = self.published.get(&stream.name).map_or(&[][..], Vec::as_slice);
-            write_lines(&folder.published(&stream.sources[0], &stream.name), lines)?;
+            write_lines(&folder.published(stream.publishing_source(), &stream.name), lines)?;
         }
         each(&self.received, |node| folder.received(node))?;
         each(&self.events, |node| folder.events(node))?;

@@ -1,12 +1,14 @@
 //! What a run leaves behind: all that the checker may read.
 
 mod files;
+mod outages;
 mod streaks;
 mod trace;
 
 use std::collections::BTreeMap;
 
 pub use files::{Folder, Journal, read_lines};
+pub use outages::Outage;
 pub use rankcast_dilation::{Spent, ThreadTime, Timers};
 use rankcast_wire::{Counter, Counters, Event};
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,8 @@ pub struct Records {
     pub hosts: Vec<HostRecord>,
     /// How time ran on each host of a dilated run.
     pub dilations: Vec<Dilated>,
+    /// When the first host did not hear from others. The fault log has what follows from that.
+    pub outages: Vec<Outage>,
 }
 
 impl Records {
@@ -75,6 +79,7 @@ impl Records {
             usage: BTreeMap::new(),
             hosts: Vec::new(),
             dilations: Vec::new(),
+            outages: Vec::new(),
         }
     }
 }

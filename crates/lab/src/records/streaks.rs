@@ -1,7 +1,8 @@
 //! Judges deliveries as they come, so that a host need not keep a line for each.
 //!
-//! A delivery is *plain* if it follows the one before in both number and request, and came within [`PLAIN`] of being due.
-//! It then breaks no rule but, possibly, that of exact bytes. Plain deliveries are logged as [`Streak`]s, whose checksum
+//! A delivery is *plain* if it follows the one before in both number and request, and claims to be no younger than the time since
+//! it was due, less [`PLAIN`]. It then breaks no rule of its own but, possibly, that of exact bytes.
+//! Plain deliveries are logged as [`Streak`]s, whose checksum
 //! the checker holds against the publisher's hashes. Any other keeps its line, and is judged in full.
 
 use std::{collections::BTreeMap, iter::repeat_n};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Got, Manifest, Micros, Received, SECOND, Stamped, digest, micros};
 use crate::{load::Load, scenario::StreamSpec};
 
-/// The checker's slack for real runs. No age, state or lag that is judged can be wrong by more than a latency.
+/// The checker's slack for real runs.
 pub const PLAIN: Micros = SECOND;
 
 /// Consecutive plain deliveries. All were due in one second of the run, and all came in one.
@@ -58,6 +59,8 @@ pub struct Streaks {
     /// When each request is due, by stream. A stream whose receipts are judged has none, as that needs each delivery's time.
     /// Nor has one with audiences, as each delivery must be for its receiver.
     dues: Vec<Vec<Micros>>,
+    /// The age at which each stream's batches go stale.
+    valid_for: Vec<Option<Micros>>,
     /// The unfinished streak of each receiver, stream and reader, with the seconds that it lies in.
     open: BTreeMap<[usize; 3], (Period, Stamped<Received>)>,
 }
@@ -72,7 +75,9 @@ impl Streaks {
         let loads =
             scenario.streams.iter().map(|it| Load::new(manifest, it).take_while(move |_| is_plain(&it)));
         let dues = loads.map(|load| load.map(|due| due.at).collect()).collect();
-        Self { zero: *zero, end: zero + micros(scenario.duration), dues, open: BTreeMap::new() }
+        let valid_for =
+            scenario.streams.iter().map(|it| Some(Micros::from(it.traffic.valid_for_ms?) * 1000)).collect();
+        Self { zero: *zero, end: zero + micros(scenario.duration), dues, valid_for, open: BTreeMap::new() }
     }
 
     /// Takes a receiver's line, and returns those to log now.
@@ -80,8 +85,10 @@ impl Streaks {
         let Received { stream, reader, .. } = line.what;
         let key = [receiver, stream, reader];
         let due = |request: u64| self.dues[stream].get((request as usize).checked_sub(1)?).copied();
-        if let Got::Batch { seq, request, len, hash, .. } = line.what.got
-            && let Some(due) = due(request).filter(|due| line.at - due <= PLAIN && reader == 0)
+        if let Got::Batch { seq, request, len, hash, age, stale } = line.what.got
+            && let Some(due) = due(request).filter(|_| reader == 0)
+            && let claims = [age, self.valid_for[stream].filter(|_| !stale)]
+            && claims.into_iter().flatten().all(|claim| line.at - due - PLAIN <= claim)
         {
             let period = ((due - self.zero) / SECOND, (line.at - self.zero) / SECOND, line.at > self.end);
             let ended = self.open.extract_if(key..=key, |_, (within, open)| {

@@ -10,14 +10,15 @@ use std::{
     time::Duration,
 };
 
-use rankcast_dilation::sleep_in_real_time;
+use rankcast_dilation::{real_time, sleep_in_real_time};
 use serde::{Deserialize, Serialize};
 
 use super::{
     clock::Clock,
     pace::{Change, Pace},
+    roll::Roll,
 };
-use crate::records::{Histogram, Micros, SECOND, Timers};
+use crate::records::{Histogram, Micros, Outage, SECOND, Timers};
 
 /// The real time between probes. A ping goes with every fifth.
 const TICK: Duration = Duration::from_millis(10);
@@ -59,6 +60,7 @@ struct Heard {
     /// The worst that this has grown to under load.
     worst_error: Option<Micros>,
     probes: Histogram,
+    roll: Roll,
 }
 
 impl Heard {
@@ -129,6 +131,11 @@ impl Beacon {
         (if self.host == 0 { Some(0) } else { error }, heard.probes.clone())
     }
 
+    /// When other hosts were silent, in a run from `zero` to `end`. Only the first host knows.
+    pub fn outages(&self, zero: Micros, end: Micros) -> Vec<Outage> {
+        self.heard().roll.outages(zero, end, real_time())
+    }
+
     /// A host that cannot be reached is one of the faults that a run may have.
     fn send(&self, host: usize, signal: Signal) {
         let bytes = serde_json::to_vec(&(self.run, signal)).expect("signals always encode");
@@ -168,6 +175,7 @@ impl Beacon {
         let is_loaded = heard.zero.is_some_and(|zero| zero <= time);
         match signal {
             Signal::Ping { host, sent, is_ready, timers } => {
+                heard.roll.hear(host, (real_time(), time));
                 heard.ready.extend((is_ready && host < self.peers.len()).then_some(host));
                 let changes = self.pace.as_ref().map(|pace| pace.hear(host, timers)).unwrap_or_default();
                 self.send(host, Signal::Pong { sent, now: time, zero: heard.zero, changes });

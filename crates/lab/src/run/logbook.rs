@@ -49,10 +49,11 @@ impl<'a> Logbook<'a> {
             received: BTreeMap::new(),
         };
         for (index, stream) in scenario.streams.iter().enumerate() {
-            if site.nodes.contains(&stream.sources[0]) {
-                logbook
-                    .published
-                    .insert(index, Journal::open(&folder.published(&stream.sources[0], &stream.name))?);
+            if site.nodes.contains(stream.publishing_source()) {
+                logbook.published.insert(
+                    index,
+                    Journal::open(&folder.published(stream.publishing_source(), &stream.name))?,
+                );
             }
         }
         for (index, node) in

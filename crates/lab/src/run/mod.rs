@@ -13,6 +13,7 @@ mod logbook;
 mod pace;
 mod remote;
 mod reserve;
+mod roll;
 mod site;
 mod stand_in;
 

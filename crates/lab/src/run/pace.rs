@@ -32,6 +32,9 @@ const IDLE_NODES_A_CORE: f64 = 5.0;
 const GUESSED: (f64, f64, f64) = (8e-9, 600e-6, 150.0);
 /// The load's factor holds from this long before it.
 const RUN_UP: Micros = SECOND / 500;
+/// With a time to start at, it holds from this long before. Hosts whose clocks differ then change their pace at different
+/// moments, and need a few pings to agree again.
+const SHARED_RUN_UP: Micros = SECOND / 10;
 /// The load takes this long to fill a large mesh, so until then an idle host says nothing.
 const FILLING: Micros = SECOND / 20;
 /// How often `auto` looks at the timers, in real time, and how many it needs to see.
@@ -98,7 +101,7 @@ impl Pace {
         let (idle, charge) = (crowding.clamp(1.0, first), options.charge.unwrap_or(CHARGE));
         ensure!((0.0..=100.0).contains(&charge), "--charge must be from 0 to 100");
         // A host that comes back from a power cut must find the same time as the others, with no word from them.
-        let since = options.start.map(|start| Micros::from(start) * SECOND - RUN_UP);
+        let since = options.start.map(|start| Micros::from(start) * SECOND - SHARED_RUN_UP);
         ensure!(since.is_none() || dilate != Dilate::Auto, "with --start, give --dilate a factor");
         let (timeline, path) = Timeline::create(since, if since.is_some() { first } else { idle }, charge)?;
         if options.shared_cores {

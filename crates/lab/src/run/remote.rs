@@ -1,4 +1,4 @@
-//! Lets a publisher reach a standby on another host, over TLS as any client would. Like the nodes' keys, the
+//! Lets a publisher reach a source on another host, over TLS as any client would. Like the nodes' keys, the
 //! certificates follow from the seed.
 
 use std::{fs, net::SocketAddr, path::Path};
@@ -21,12 +21,13 @@ const FILES: [&str; 3] = ["ca.pem", "tls.pem", "tls.key"];
 pub struct Listener(SocketAddr, [String; 3]);
 
 impl Listener {
-    /// A node has one if it is a standby on another host than its stream's first source, where the publisher runs.
+    /// A node has one if it is a source on another host than its stream's publisher.
     pub fn of(node: &str, scenario: &Scenario, mesh: &Mesh) -> Result<Option<Self>> {
         let host = |node: &str| scenario.hosts.as_ref().map(|hosts| hosts.of[node]);
         let mut streams = scenario.streams.iter().filter(|stream| stream.sources.iter().any(|it| it == node));
-        let id =
-            mesh.node_named(node).filter(|_| streams.any(|stream| host(&stream.sources[0]) != host(node)));
+        let id = mesh
+            .node_named(node)
+            .filter(|_| streams.any(|stream| host(stream.publishing_source()) != host(node)));
         let end = mesh.links.values().flat_map(|link| &link.ends).find(|end| Some(end.node) == id);
         end.map(|end| Self::new(scenario.seed, end.address)).transpose()
     }

@@ -98,6 +98,8 @@ impl Site {
             self.sweeper =
                 Some(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?);
         }
+        // After a power cut, the keepers' own logs take up some of the room.
+        let goes_on = !sweep && self.roots[1].exists();
         for root in &self.roots {
             let mut builder = fs::DirBuilder::new();
             std::os::unix::fs::DirBuilderExt::mode(builder.recursive(true), 0o700)
@@ -112,7 +114,7 @@ impl Site {
         {
             bail!("{} is too long for a socket; give a shorter --work-dir or --keeper-dir", long.display());
         }
-        self.check_room(scenario)
+        if goes_on { Ok(()) } else { self.check_room(scenario) }
     }
 
     /// The most bytes that this host's keepers write in so many seconds.
@@ -263,7 +265,7 @@ fn check_triggers(scenario: &Scenario, hosts: &BTreeMap<String, usize>) -> Resul
                 .streams
                 .iter()
                 .find(|stream| stream.name == *name)
-                .map(|stream| &hosts[&stream.sources[0]]),
+                .map(|stream| &hosts[stream.publishing_source()]),
             None => continue,
         };
         let local = match &fault.action {

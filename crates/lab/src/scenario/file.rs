@@ -261,6 +261,7 @@ shared_keys! {
         keepers: Option<Vec<String>>,
         keeper_count: Option<usize>,
         spare_count: Option<usize>,
+        publisher_at: Option<String>,
     }
 }
 

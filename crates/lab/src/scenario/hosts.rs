@@ -40,6 +40,15 @@ pub struct Hosts {
     pub longest_path: Vec<usize>,
 }
 
+impl Hosts {
+    /// The nodes of each host that has any.
+    pub fn nodes(&self) -> BTreeMap<usize, Vec<&str>> {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        self.of.iter().for_each(|(node, &host)| nodes.entry(host).or_default().push(node.as_str()));
+        nodes
+    }
+}
+
 /// Cores, and bytes a second in and out.
 type Load = [f64; 3];
 
@@ -52,6 +61,8 @@ struct Layout {
     trade: Vec<BTreeMap<usize, f64>>,
     /// The other sources and keepers of its stream.
     apart: Vec<Vec<usize>>,
+    /// The sources and keepers of all streams.
+    members: BTreeMap<usize, Role>,
 }
 
 /// Places the nodes, if there are hosts. It refuses a load that the declared ones cannot carry.
@@ -102,6 +113,7 @@ impl Layout {
             loads: vec![[CORES_IDLE, 0.0, 0.0]; nodes],
             trade: vec![BTreeMap::new(); nodes],
             apart: vec![Vec::new(); nodes],
+            members: BTreeMap::new(),
         };
         for (index, stream) in scenario.streams.iter().enumerate() {
             let bytes = stream.traffic.rates.iter().copied().fold(0.0, f64::max) * stream.traffic.mean_size();
@@ -112,6 +124,7 @@ impl Layout {
             let members =
                 Vec::from_iter(stream.sources.iter().chain(&stream.keepers).map(|name| places[name]));
             for &member in &members {
+                layout.members.insert(member, scenario.nodes[member].role);
                 layout.apart[member].extend(members.iter().filter(|&&other| other != member));
             }
         }
@@ -137,10 +150,12 @@ impl Layout {
                 self.hosts[left] = sum(self.hosts[left], added[left], -1.0);
             }
             let cost = |host: usize| {
-                let peers = group.iter().flat_map(|&node| &self.apart[node]);
-                let clashes = peers.filter(|&&peer| self.host_of[peer] == Some(host)).count();
                 let load = self.hosts[host];
-                (clashes, self.strain(sum(load, added[host], 1.0)) - self.strain(load), host)
+                (
+                    self.clashes(group[0], host),
+                    self.strain(sum(load, added[host], 1.0)) - self.strain(load),
+                    host,
+                )
             };
             let costs = (0..self.hosts.len()).map(cost);
             let (.., best) =
@@ -148,6 +163,15 @@ impl Layout {
             self.hosts[best] = sum(self.hosts[best], added[best], 1.0);
             group.iter().for_each(|&node| self.host_of[node] = Some(best));
         }
+    }
+
+    /// For a source or keeper, which is a group by itself, how many others a host has, the worst kind first: those of its own
+    /// stream, those of its role, which would share a disk or a power cut with it, and any.
+    fn clashes(&self, node: usize, host: usize) -> [usize; 3] {
+        let Some(role) = self.members.get(&node) else { return [0; 3] };
+        let there = || self.members.iter().filter(|(other, _)| self.host_of[**other] == Some(host));
+        let own = there().filter(|(other, _)| self.apart[node].contains(other));
+        [own.count(), there().filter(|(_, its)| *its == role).count(), there().count()]
     }
 
     /// What a group that is on no host would add to each.

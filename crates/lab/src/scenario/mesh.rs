@@ -82,6 +82,7 @@ impl Builder<'_> {
                 sources: center.sources,
                 keepers: center.keepers,
                 spares: Vec::new(),
+                publisher_at: None,
                 traffic,
             };
             self.scenario.streams.push(stream);
@@ -171,8 +172,18 @@ impl Builder<'_> {
         let name = known.map_or(&table.name, |known| &known.name).clone();
         let count = within("spare_count", table.spare_count.unwrap_or(0), 0, 5)?;
         let spares = (1..=count).map(|number| format!("{name}-spare{number}")).collect();
-        let stream =
-            StreamSpec { name, sources, keepers, spares, traffic: table.keys().over(&self.traffic)? };
+        let publisher_at = find(table.publisher_at.as_slice(), Role::Source)?.pop();
+        if publisher_at.as_ref().is_some_and(|source| !sources.contains(source)) {
+            return Err("`publisher_at` must be one of the stream's sources".into());
+        }
+        let stream = StreamSpec {
+            name,
+            sources,
+            keepers,
+            spares,
+            publisher_at,
+            traffic: table.keys().over(&self.traffic)?,
+        };
         let index = index.unwrap_or(streams.len());
         for name in &stream.spares {
             self.add_node(name, Role::Keeper, self.node(&stream.sources[0]).position);
@@ -191,6 +202,7 @@ impl Builder<'_> {
             sources: vec![node.name.clone()],
             keepers: Vec::new(),
             spares: Vec::new(),
+            publisher_at: None,
             traffic: self.traffic.clone(),
         };
         let added: Vec<_> = alone.map(stream).collect();

@@ -231,8 +231,18 @@ pub struct StreamSpec {
     /// Its spare keepers.
     #[serde(default)]
     pub spares: Vec<String>,
+    /// The source on whose host its publisher runs, if that is not the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub publisher_at: Option<String>,
     /// What its publisher offers.
     pub traffic: Traffic,
+}
+
+impl StreamSpec {
+    /// The source on whose host its publisher runs.
+    pub fn publishing_source(&self) -> &String {
+        self.publisher_at.as_ref().unwrap_or(&self.sources[0])
+    }
 }
 
 /// What a publisher offers.

@@ -149,6 +149,10 @@ fn hosts_keep_a_region_together_and_a_log_apart() {
         let members = stream.sources.iter().chain(&stream.keepers);
         assert_eq!(std::collections::BTreeSet::from_iter(members.map(|node| hosts.of[node])).len(), 5);
     }
+    let roomy = read(&format!("{grid}\nhosts = {{ count = 10 }}")).unwrap();
+    let members = roomy.streams.iter().flat_map(|stream| stream.sources.iter().chain(&stream.keepers));
+    let used = std::collections::BTreeSet::from_iter(members.map(|it| roomy.hosts.as_ref().unwrap().of[it]));
+    assert_eq!(used.len(), 10);
     // Dealt in turn, each host's 15 receivers would take in over 7,000 Mbit/s.
     assert!(hosts.longest_path.len() > 3);
     let refusal = read(&format!("{grid}\nhosts = {{ count = 6, mbit = 300 }}")).unwrap_err();

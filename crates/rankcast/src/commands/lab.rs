@@ -74,6 +74,14 @@ enum Command {
         #[command(flatten)]
         options: feed::Options,
     },
+    /// Print the nodes that each of several hosts would run
+    Place {
+        #[command(flatten)]
+        flags: Flags,
+        /// How many hosts there are
+        #[arg(long, value_name = "N")]
+        hosts: usize,
+    },
     /// Check saved records, from one host or several, against the promises
     Check {
         /// A folder of records, or one that holds a folder for each host
@@ -161,6 +169,17 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
         }
         Command::Draw { kind, seed } => {
             print!("{}", kind.draw(seed).text);
+            Ok(true)
+        }
+        Command::Place { mut flags, hosts } => {
+            flags.host_count = Some(hosts);
+            let recipe = Recipe::new(flags)?;
+            let scenario = recipe.scenario(recipe.seed())?;
+            let nodes = scenario.hosts.as_ref().map(|hosts| hosts.nodes()).unwrap_or_default();
+            match json {
+                true => println!("{}", serde_json::to_string(&nodes)?),
+                false => nodes.iter().for_each(|(host, nodes)| println!("{host}: {}", nodes.join(" "))),
+            }
             Ok(true)
         }
         Command::Take => feed::take().map(|()| true),

@@ -1,6 +1,7 @@
 //! Each rule, broken by a doctored record. The clean records are made by hand, not by the product.
 
 mod addressees;
+mod outages;
 mod receipts;
 mod recovery;
 mod streaks;

@@ -34,6 +34,24 @@ fn a_sound_run_folds_to_a_line_a_second_and_keeps_its_figures() {
 }
 
 #[test]
+fn a_backlog_folds_too_unless_it_claims_to_be_young() {
+    let caught_up = |age_s: f64, is_stale| {
+        let mut records = busy();
+        for line in &mut near(&mut records)[1..=200] {
+            line.at = micros(10.0);
+            let Got::Batch { age, stale, .. } = &mut line.what.got else { unreachable!() };
+            (*age, *stale) = (Some(micros(age_s)), is_stale);
+        }
+        folded(records)
+    };
+    let mut honest = caught_up(10.0, true);
+    assert_eq!(near(&mut honest).len(), 13);
+    assert!((9975.0..10_300.0).contains(&breaks(&honest, &[]).latency_ms.max));
+    breaks(&caught_up(8.0, true), &[Rule::FalseAge]);
+    breaks(&caught_up(10.0, false), &[Rule::FalseFreshness]);
+}
+
+#[test]
 fn doctored_records_break_the_same_rules_when_folded() {
     let mut seen = std::collections::BTreeSet::new();
     for seed in 0..400 {
