@@ -6,6 +6,7 @@
 
 mod conditions;
 mod contain;
+pub mod cost;
 mod cut_through;
 mod dealer;
 mod division;

@@ -9,6 +9,7 @@ use super::{
     assemble::{SLACK, busy_crossing},
     detours::{DOUBTFUL, Detours, Length, Post, Use},
     ground::{Avoidance, Footing},
+    spread::orphans,
 };
 use crate::{
     Conditions, Feed, Loss, Stage, StageId,
@@ -19,6 +20,8 @@ use crate::{
 
 /// What a hop counts beside its link's delay.
 const HOP: Length = 300;
+/// What it counts to wake a feed at a node that has no room for it: about the queue that grows there until a new plan.
+const FULL: Length = 6_000;
 
 /// One stream's view of the mesh, once its own flows are laid.
 pub struct Standbys<'a> {
@@ -34,6 +37,7 @@ impl Standbys<'_> {
         let Ground { graph, source, tariff, .. } = self.ground;
         let mut ways = Vec::from_iter((0..graph.ways.len()).map(|way| self.survey(way)));
         let (posts, mut stages) = self.posts(layout, containment, &mut ways);
+        self.avoid_full_nodes(&mut ways);
         let Detours { standbys, mut dormant, longest } = Detours::find(graph, *source, &ways, &posts);
         layout.detour_ms = longest.div_ceil(1000).try_into().unwrap_or(u16::MAX);
 
@@ -70,6 +74,23 @@ impl Standbys<'_> {
                 (Some(stage), _) => layout.stages[usize::from(stage)].feeds.push(feed),
                 (None, Ok(sink)) => layout.sinks[sink].feeds.push(feed),
                 (None, Err(_)) => unreachable!("a detour ends at a stage or a sink"),
+            }
+        }
+    }
+
+    /// Has detours to relays avoid a parent that has no room for one more child, beside the receivers that may turn to it.
+    fn avoid_full_nodes(&self, ways: &mut [(Use, Length)]) {
+        let graph = self.ground.graph;
+        let is_used = |way: WayId| matches!(ways[way].0, Use::Whole | Use::Part);
+        let feeds =
+            Vec::from_iter(graph.inbound.iter().map(|ways| ways.iter().copied().find(|&way| is_used(way))));
+        let is_full = |&node: &Vertex| {
+            let children = graph.outbound[node].iter().filter(|&&way| is_used(way)).count();
+            graph.machines[node].declared_fill((children + orphans(graph, &feeds, node).1 + 1) as f64) > 1.0
+        };
+        for node in Vec::from_iter((0..feeds.len()).filter(is_full)) {
+            for &way in &graph.onward[node] {
+                ways[way].1 += if ways[way].0 == Use::Free { FULL } else { 0 };
             }
         }
     }

@@ -14,6 +14,7 @@ use super::{
     legs::Legs,
     routes::{Router, Served},
     search::Price,
+    spread::spread,
 };
 use crate::{
     Conditions,
@@ -55,7 +56,8 @@ impl Tree {
     pub fn new(ground: &Ground) -> Option<Self> {
         let mut router = is_open(ground).then(|| Router::shortest(ground))?;
         let serves_all = ground.receivers.iter().all(|&receiver| router.serve(receiver).cut.is_none());
-        let (ways, mut fed) = (Vec::from_iter(router.legs.all.iter().map(|leg| leg.way)), BTreeSet::new());
+        let legs = spread(ground, router.legs);
+        let (ways, mut fed) = (Vec::from_iter(legs.all.iter().map(|leg| leg.way)), BTreeSet::new());
         (serves_all && ways.iter().all(|&way| fed.insert(ground.graph.ways[way].head))).then_some(Self(ways))
     }
 

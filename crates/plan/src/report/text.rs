@@ -5,7 +5,7 @@ use std::{
     fmt::{Display, Formatter, Result},
 };
 
-use super::{CatchUp, Line, Report, Store, StreamReport, catch_up::OUTAGE_S};
+use super::{CatchUp, Line, MachineLoad, Report, Store, StreamReport, catch_up::OUTAGE_S};
 
 /// Lists stop here. The JSON form has everything.
 const MOST_LINES: usize = 8;
@@ -37,6 +37,13 @@ impl Display for Report {
             copied.map(|load| format!("{} toward {}: {:.0} kbit/s", load.link, load.to, 1e3 * load.mbit));
         section(f, "Links that carry signed copies", copied.collect())?;
         section(f, "What each line of an addressed_only receiver needs", self.lines(|_| true))?;
+        let (over, within) = self.machines.split_at(self.machines.partition_point(|it| it.fill() > 1.0));
+        section(f, "Nodes that need more than they declare", over.iter().map(machine).collect())?;
+        section(
+            f,
+            "Fullest nodes within what they declare",
+            within.iter().take(MOST_LINES / 2).map(machine).collect(),
+        )?;
         let thinned = self.loads.iter().filter(|load| load.fewer_spares);
         let thinned = thinned.map(|load| format!("{} toward {}", load.link, load.to));
         section(f, "No room for all spares, so more is repaired behind", thinned.collect())?;
@@ -72,6 +79,12 @@ impl Display for Report {
         )?;
         section(f, "Too little capacity for the declared rates", self.shortfalls())
     }
+}
+
+fn machine(MachineLoad { node, cores, card }: &MachineLoad) -> String {
+    let shares = [(cores, "cores"), (card, "network card")].into_iter();
+    let shares = shares.filter_map(|(share, of)| Some(format!("{:.0}% of its {of}", 100.0 * (*share)?)));
+    format!("{node}: {}", Vec::from_iter(shares).join(", and "))
 }
 
 impl Report {

@@ -9,6 +9,7 @@ mod dormant;
 mod grid;
 mod indexed;
 mod judge;
+mod machines;
 mod meshes;
 mod report;
 mod shapes;

@@ -1,0 +1,234 @@
+//! What work costs. Plans, the choice of threads and the simulator all go by this one table.
+
+use std::collections::BTreeMap;
+
+use rankcast_topology::{Node, NodeId, Role, Stream, Topology};
+
+use crate::{
+    Feed, Loss, Plan,
+    tariff::{Carriage, Tariff},
+};
+
+/// The datagrams that one system call moves, when there are enough.
+const BATCH_DATAGRAMS: f64 = 40.0;
+/// A node that declares no cores is taken to have so many, where nodes are compared.
+const USUAL_CORES: u32 = 8;
+
+/// A kind of work, with its nanoseconds on one Zen 5 core: for each, and for each thousand of its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost(&'static str, u64, u64);
+
+/// `journal/simulator.md` says where each figure comes from.
+impl Cost {
+    /// Coming out of a sleep. A node that is always busy never pays it.
+    pub const WAKE: Self = Self("wake_ups", 15_000, 0);
+    /// One round of the loop.
+    pub const ROUND: Self = Self("rounds", 1_000, 0);
+    /// A system call that reads a batch of datagrams.
+    pub const READ: Self = Self("reads", 1_500, 100);
+    /// One that sends a batch.
+    pub const SEND: Self = Self("sends", 3_000, 200);
+    /// Sealing or opening a frame.
+    pub const SEAL: Self = Self("seals", 100, 130);
+    /// Making or taking one of QUIC's datagrams, or a pulse.
+    pub const LINK_DATAGRAM: Self = Self("link_datagrams", 1_700, 0);
+    /// An input to a lane: hashing, and decoding or mixing, the frames that it brings.
+    pub const INPUT: Self = Self("inputs", 500, 400);
+    /// The same for a message.
+    pub const MESSAGE: Self = Self("messages", Self::INPUT.1, Self::INPUT.2);
+    /// Coding and hashing the frames or the message that a lane sends.
+    pub const OUTPUT: Self = Self("outputs", 200, 280);
+    /// Checking a signature.
+    pub const VERIFY: Self = Self("signature_checks", 27_000, 0);
+    /// Taking a batch from a client, with its hashing.
+    pub const PUBLISH: Self = Self("published", 20_000, 1_000);
+    /// Handing one to a client.
+    pub const DELIVER: Self = Self("delivered", 10_000, 600);
+    /// A disk operation, with what it reads or writes.
+    pub const DISK: Self = Self("disk_operations", 10_000, 1_000);
+    /// Signing a flight's header.
+    pub const FLIGHT: Self = Self("flights", 18_000, 0);
+    /// Signing a statement, with the checks of those that it cites.
+    pub const EMISSION: Self = Self("emissions", 80_000, 0);
+    /// What an error adds to a decode.
+    pub const CORRECTED: Self = Self("corrected", 22_000, 0);
+    /// A decode that fails for too large an error.
+    pub const REFUSED: Self = Self("refused", Self::CORRECTED.1, 0);
+    /// One that fails for too few packets.
+    pub const SHORT: Self = Self("short", Self::CORRECTED.1, 0);
+    /// Replaying a trail of a few hops.
+    pub const AUDIT: Self = Self("audits", 200_000, 0);
+
+    /// What counts of such work are called.
+    pub fn name(self) -> &'static str {
+        self.0
+    }
+
+    /// The nanoseconds of `count` such things, of so many `bytes` in all.
+    pub fn nanos(self, count: u64, bytes: u64) -> u64 {
+        self.1 * count + self.2 * bytes / 1000
+    }
+
+    /// The cores that so many things and bytes a second keep busy.
+    fn cores(self, count: f64, bytes: f64) -> f64 {
+        (self.1 as f64 * count + self.2 as f64 * bytes / 1e3) / 1e9
+    }
+}
+
+/// What one stream takes of one node, at its declared rate.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// The cores for all that does not grow with the node's children, but for sending to keepers.
+    pub own: f64,
+    /// The cores for making one child's feed.
+    pub making: f64,
+    /// The cores for sealing and sending it, which another thread can do.
+    pub sending: f64,
+    /// The same for all of a source's keepers.
+    pub logging: f64,
+    /// A feed's bytes a second, with IP headers.
+    pub feed_bytes: f64,
+    /// What a source sends to all its keepers.
+    pub log_bytes: f64,
+}
+
+impl Work {
+    /// For a node of this role, whose links are like `carriage`.
+    fn new(topology: &Topology, role: Role, stream: &Stream, carriage: &Carriage) -> Self {
+        let tariff = Tariff::new(topology, stream, 1.0);
+        let (rate, flights) = (tariff.rate, tariff.rate / tariff.flight as f64);
+        let (plain, feed_bytes) = (rate * f64::from(stream.batch_bytes), tariff.bytes(tariff.n, carriage));
+        let moving = |call: Cost, bytes: f64| {
+            let datagrams = bytes / 1500.0;
+            call.cores(flights + datagrams / BATCH_DATAGRAMS, bytes) + Cost::SEAL.cores(datagrams, bytes)
+        };
+        let taking = |bytes| {
+            moving(Cost::READ, bytes) + Cost::INPUT.cores(flights, bytes) + Cost::VERIFY.cores(flights, 0.0)
+        };
+        let own = match role {
+            Role::Source => Cost::PUBLISH.cores(rate, plain) + Cost::FLIGHT.cores(flights, 0.0),
+            Role::Keeper => taking(plain) + Cost::DISK.cores(flights, plain),
+            Role::Relay => taking(feed_bytes) + Cost::EMISSION.cores(flights, 0.0),
+            Role::Receiver => taking(feed_bytes) + Cost::DELIVER.cores(rate, plain),
+            Role::Monitor => 0.0,
+        };
+        let keepers = if role == Role::Source { stream.keepers.len() as f64 } else { 0.0 };
+        Self {
+            own,
+            making: Cost::OUTPUT.cores(flights, feed_bytes),
+            sending: moving(Cost::SEND, feed_bytes),
+            logging: keepers * moving(Cost::SEND, tariff.fetched()),
+            feed_bytes,
+            log_bytes: keepers * tariff.fetched(),
+        }
+    }
+
+    /// For each stream that a node carries. All its links count as the `lossiest`.
+    fn of_each(topology: &Topology, node: NodeId, lossiest: &Carriage) -> impl Iterator<Item = Self> {
+        let carried = topology.streams.iter().filter(move |&(&id, _)| topology.carries(node, id));
+        carried.map(move |(_, stream)| Self::new(topology, topology.nodes[&node].role, stream, lossiest))
+    }
+
+    /// For each stream that a node carries, in the order of their ids.
+    pub fn at(topology: &Topology, node: NodeId) -> Vec<Self> {
+        let links = topology.links.values().filter(|link| link.ends.iter().any(|end| end.node == node));
+        let lossiest = links.max_by(|a, b| a.loss.total_cmp(&b.loss));
+        let carriage = lossiest.map(|link| Carriage::new(link, Loss::independent(link.loss), 1));
+        carriage.iter().flat_map(|carriage| Self::of_each(topology, node, carriage)).collect()
+    }
+}
+
+/// How full a node's machine is, if all its streams have equally many children there. Sources plan apart, so each stream
+/// counts on no more of a node than that.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Machine {
+    /// The share of its cores with no child, and what each adds.
+    cores: (f64, f64),
+    declares_cores: bool,
+    /// The same for what its network card sends, if it declares one.
+    card: (f64, f64),
+    /// The share of the card that what comes in takes.
+    inbound: f64,
+    /// The bytes a second that one child gets of all streams.
+    pub(crate) child_bytes: f64,
+}
+
+impl Machine {
+    /// One for each node, in the order of their ids.
+    pub fn all(topology: &Topology) -> Vec<Self> {
+        let mut lossiest = BTreeMap::new();
+        for link in topology.links.values() {
+            for end in &link.ends {
+                let known = lossiest.entry(end.node).or_insert(link);
+                *known = if link.loss > known.loss { link } else { known };
+            }
+        }
+        // Most nodes are alike, and working out spares takes long.
+        let mut alike = BTreeMap::new();
+        let machine = |(&id, node): (&NodeId, &Node)| {
+            let Some(link) = lossiest.get(&id) else { return Self::default() };
+            let loss = Loss::independent(link.loss);
+            let streams = Vec::from_iter(topology.streams.keys().filter(|&&it| topology.carries(id, it)));
+            let works = alike.entry((node.role, loss, link.mtu, streams)).or_insert_with(|| {
+                Vec::from_iter(Work::of_each(topology, id, &Carriage::new(link, loss, 1)))
+            });
+            Self::new(topology, id, works)
+        };
+        topology.nodes.iter().map(machine).collect()
+    }
+
+    fn new(topology: &Topology, node: NodeId, works: &[Work]) -> Self {
+        let (resources, sum) =
+            (topology.resources(node), |of: fn(&Work) -> f64| works.iter().map(of).sum::<f64>());
+        let cores = f64::from(resources.cores.unwrap_or(USUAL_CORES));
+        let card = resources.nic_mbit.map_or(f64::INFINITY, |mbit| f64::from(mbit) * 1e6 / 8.0);
+        let is_fed = matches!(topology.nodes[&node].role, Role::Relay | Role::Receiver);
+        Self {
+            cores: (sum(|it| it.own + it.logging) / cores, sum(|it| it.making + it.sending) / cores),
+            declares_cores: resources.cores.is_some(),
+            card: (sum(|it| it.log_bytes) / card, sum(|it| it.feed_bytes) / card),
+            child_bytes: sum(|it| it.feed_bytes),
+            inbound: if is_fed { sum(|it| it.feed_bytes) / card } else { 0.0 },
+        }
+    }
+
+    /// The shares of its cores and of its card that it needs with so many whole feeds to send. Each is none if not declared.
+    pub fn shares(&self, children: f64) -> [Option<f64>; 2] {
+        let [cores, card] = [self.cores, self.card].map(|(idle, each)| idle + each * children);
+        [Some(cores).filter(|_| self.declares_cores), Some(card.max(self.inbound)).filter(|&card| card > 0.0)]
+    }
+
+    /// The larger of those, or 0.
+    pub fn declared_fill(&self, children: f64) -> f64 {
+        self.shares(children).into_iter().flatten().fold(0.0, f64::max)
+    }
+
+    /// The same, with a usual machine's cores where it declares none.
+    pub(crate) fn fill(&self, children: f64) -> f64 {
+        self.declared_fill(children).max(self.cores.0 + self.cores.1 * children)
+    }
+}
+
+impl Plan {
+    /// The share of its declared cores or card that the fullest node of this plan needs, if every stream loads nodes as
+    /// this one does. It is none if one of them declares no cores.
+    pub fn fullest_node(&self, topology: &Topology) -> Option<f64> {
+        let mut children = BTreeMap::<NodeId, f64>::new();
+        children.extend(
+            self.stages
+                .iter()
+                .map(|it| it.node)
+                .chain(self.sinks.iter().map(|it| it.node))
+                .map(|it| (it, 0.0)),
+        );
+        for Feed { parent, flow, .. } in self.feeds().filter(|feed| feed.link.is_some()) {
+            let parent = self.stages.get(usize::from(*parent))?.node;
+            *children.get_mut(&parent)? += f64::from(*flow) / topology.code.n() as f64;
+        }
+        let machines = topology.nodes.keys().zip(Machine::all(topology));
+        let mut planned = machines.filter_map(|(node, machine)| Some((machine, *children.get(node)?)));
+        planned.try_fold(0.0, |most, (it, children)| {
+            it.declares_cores.then(|| it.declared_fill(children).max(most))
+        })
+    }
+}
