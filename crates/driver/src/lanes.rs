@@ -1,8 +1,8 @@
 //! A worker's lanes: starting them, handing them inputs, and passing on what they send.
 
 use rankcast_protocol::{Input, Machine, Output, lanes, outlives_key};
-use rankcast_topology::{Mesh, SecretKey};
-use rankcast_wire::{Action, Counter, Lane, Time, earliest};
+use rankcast_topology::{LinkId, Mesh, Role, SecretKey};
+use rankcast_wire::{Action, Counter, Identity, Lane, Time, earliest};
 
 use crate::{Class, Host, LinkMail, Mail, Message, Started, Work, feeds::Feeds, worker::Worker};
 
@@ -17,6 +17,13 @@ pub(crate) struct Running {
     /// Boxed, so that all lanes' deadlines lie in a few cache lines.
     out: Box<Output>,
     deadline: Option<Time>,
+}
+
+/// See [`crate::Team::kept_if_urgent`].
+fn is_urgent(Identity { mesh, node, .. }: &Identity, link: LinkId) -> bool {
+    let is_source = mesh.nodes.get(node).is_some_and(|it| it.role == Role::Source);
+    mesh.neighbour(*node, link)
+        .is_some_and(|far| far.role == if is_source { Role::Keeper } else { Role::Relay })
 }
 
 impl<O: Clone> Worker<O> {
@@ -102,10 +109,10 @@ impl<O: Clone> Worker<O> {
                 match action {
                     Action::Frames { link, frames, priority } => {
                         host.spend(Work::Output, 1, frames.iter().map(|frame| frame.len()).sum());
-                        match self.placement.senders.get(&link) {
+                        let is_urgent = || is_urgent(&self.identity, link);
+                        match self.senders.pick(link, frames.len(), is_urgent, out.io.now) {
                             None => self.ports.send(link, lane, priority, frames, host),
-                            Some(senders) => {
-                                let sender = senders[self.index % senders.len()];
+                            Some(sender) => {
                                 let (count, bytes) = (frames.len(), frames.iter().map(|it| it.len()).sum());
                                 if !host.offer(
                                     sender,

@@ -22,6 +22,7 @@ mod placement;
 mod ports;
 mod read;
 mod round;
+mod senders;
 mod ticks;
 mod worker;
 
@@ -32,3 +33,4 @@ pub use mail::{Class, LinkMail, Mail, Message};
 pub use placement::Placement;
 pub use read::{Buffer, Read};
 pub use round::Driver;
+pub use senders::Team;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::LinkId;
 use rankcast_wire::Lane;
+
+use crate::Team;
 
 /// Which worker runs each lane. It is fixed for the life of the process, because a lane's replay windows live there.
 pub struct Placement {
@@ -15,14 +16,14 @@ pub struct Placement {
     pub mesh: usize,
     /// Each stream's, by its id.
     pub streams: [u8; 256],
-    /// The links on which other workers seal and send, of which each lane uses one. On the rest, each lane's own does.
-    pub senders: BTreeMap<LinkId, Vec<usize>>,
+    /// For each worker that has others to seal and send for it, those others.
+    pub teams: BTreeMap<usize, Team>,
 }
 
 impl Placement {
     /// One worker does everything.
     pub fn single() -> Self {
-        Self { workers: 1, audit: None, mesh: 0, streams: [0; _], senders: BTreeMap::new() }
+        Self { workers: 1, audit: None, mesh: 0, streams: [0; _], teams: BTreeMap::new() }
     }
 
     /// The worker that runs a lane.

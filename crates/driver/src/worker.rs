@@ -17,6 +17,7 @@ use crate::{
     lanes::Running,
     load::Detector,
     ports::Ports,
+    senders::Senders,
 };
 
 pub(crate) struct Worker<O> {
@@ -26,6 +27,7 @@ pub(crate) struct Worker<O> {
     pub backlog: Backlog,
     pub feeds: Feeds,
     pub ports: Ports<O>,
+    pub senders: Senders,
     pub lanes: BTreeMap<Lane, Running>,
     /// Worker 0's own messages, which its links take before they do anything else.
     pub outgoing: Vec<Message>,
@@ -48,8 +50,10 @@ impl<O: Clone> Worker<O> {
         let backlog =
             Backlog::new(frames.min(3 * quarter), Class::Messages.budget(role, identity.room).min(quarter));
         let (lanes, outgoing, load, slice_ends) = Default::default();
+        let senders = Senders::new(placement.teams.get(&index).cloned().unwrap_or_default());
         Self {
             index,
+            senders,
             placement,
             identity,
             backlog,

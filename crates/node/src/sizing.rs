@@ -2,8 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU8, thread::available_parallelism};
 
-use rankcast_driver::{BACKLOG_BYTES, Class, Placement};
-use rankcast_topology::{Buffer, LinkId, Mesh, NodeId, Role, Stream, StreamId};
+use rankcast_driver::{BACKLOG_BYTES, Class, Placement, Team};
+use rankcast_plan::cost::Work;
+use rankcast_topology::{Buffer, Mesh, Neighbour, NodeId, Role, Stream, StreamId};
 use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
@@ -13,8 +14,11 @@ const BUNDLED_OVERHEAD: u64 = 300;
 /// The flights a second of a busy stream. At higher rates its flights grow instead.
 const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
-/// The declared bytes a second that one thread is given to seal and send, summed over links.
-const SENT_BYTES_A_THREAD: u64 = 2_000_000_000;
+const MAX_DEFAULT_SENDERS: usize = 32;
+/// A stream's thread hands links over once it is this busy, by the table of costs. That is about half of a slower core.
+const BUSY: f64 = 0.4;
+/// It keeps urgent links up to this.
+const VERY_BUSY: f64 = 0.6;
 /// A source's hashing and cutting of batches for its log is the work of sending on this many links.
 const LOG_LINKS: u64 = 2;
 
@@ -42,11 +46,10 @@ fn stream_load(mesh: &Mesh, stream: &Stream) -> u64 {
     generations * (len as u64 + BATCH_OVERHEAD) + (u64::from(stream.rate) - generations) * BUNDLED_OVERHEAD
 }
 
-/// The links on which a relay or source may send every batch.
-fn outbound(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = LinkId> {
+/// The neighbours to which a relay or source may send every batch.
+fn outbound(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = &Neighbour> {
     let takers = if mesh.nodes[&node].role == Role::Source { Role::Keeper } else { Role::Receiver };
-    let far = mesh.neighbours(node).iter().filter(move |far| far.role == Role::Relay || far.role == takers);
-    far.map(|far| far.link)
+    mesh.neighbours(node).iter().filter(move |far| far.role == Role::Relay || far.role == takers)
 }
 
 /// The most that a stream's thread may have to do beyond mixing once, in links' worth of sending. Any failure
@@ -127,7 +130,7 @@ pub fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement
     for (stream, worker) in order.into_iter().zip((0..threads).rev().cycle()) {
         streams[usize::from(stream)] = worker as u8;
     }
-    let senders = deal_links(mesh, node, threads.saturating_sub(carried(mesh, node).count() + 1));
+    let teams = teams(mesh, node, &streams, threads.saturating_sub(carried(mesh, node).count() + 1));
     // Planning and auditing take long, so they get a worker of their own.
     let (plans, audits) = (role == Role::Source, role == Role::Receiver);
     Placement {
@@ -135,20 +138,32 @@ pub fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement
         audit: audits.then_some(threads),
         mesh: if plans { threads } else { 0 },
         streams,
-        senders,
+        teams,
     }
 }
 
-/// Has workers 1 to `idle`, which have no stream, send for the others. They form as many teams as they can, each for
-/// streams of its own, since a flight's frames must be fetched anew by every core that sends them.
-fn deal_links(mesh: &Mesh, node: NodeId, idle: usize) -> BTreeMap<LinkId, Vec<usize>> {
-    let teams = idle.min(carried(mesh, node).count()).max(1);
-    let members = idle / teams;
-    // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
-    let each = (SENT_BYTES_A_THREAD * teams as u64 / load(mesh, node).max(1)).max(1) as usize;
-    let senders =
-        (0..members).cycle().map(|member| Vec::from_iter((0..teams).map(|team| 1 + team * members + member)));
-    outbound(mesh, node).zip(senders).take(each.saturating_mul(members)).collect()
+/// Has workers 1 to `idle`, which have no stream, send for the others. Each sends for as few streams as can be, since a
+/// flight's frames must be fetched anew by every core that sends them.
+fn teams(mesh: &Mesh, node: NodeId, workers: &[u8; 256], idle: usize) -> BTreeMap<usize, Team> {
+    let (works, is_source) = (Work::at(mesh, node), mesh.nodes[&node].role == Role::Source);
+    let groups = idle.min(works.len());
+    let team = |(nth, ((id, _), work)): (usize, ((&StreamId, _), &Work))| {
+        let links = |cores: f64| (cores / work.sending).max(0.0) as usize;
+        let own = work.own + work.making;
+        let team = Team {
+            senders: (1..=idle).filter(|sender| (sender - 1) % groups == nth % groups).collect(),
+            sharers: (0..works.len()).filter(|other| other % groups == nth % groups).count(),
+            own_work: links(own),
+            kept: if is_source {
+                0
+            } else {
+                links(std::env::var("KEPT").map_or(BUSY, |it| it.parse().unwrap()) - own)
+            },
+            kept_if_urgent: links(VERY_BUSY - own),
+        };
+        (workers[usize::from(id.0)].into(), team)
+    };
+    carried(mesh, node).zip(&works).enumerate().filter(|_| idle > 0).map(team).collect()
 }
 
 /// The fewest threads that are each about half busy at the declared rates. Each further one costs wake-ups.
@@ -172,16 +187,23 @@ fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
         // Each stream has a thread to itself, and so do the links.
         _ => streams + 1,
     };
-    wanted.min(cores).min(MAX_DEFAULT_THREADS) + senders.min(cores - 1)
+    let lanes = wanted.min(cores).min(MAX_DEFAULT_THREADS);
+    // The links' thread has little to do where others send, so it needs no core to itself.
+    lanes + senders.min(cores - 1).min(cores + 1 - lanes)
 }
 
-/// A stream has one thread, so where sending it on every link would fill that, other threads send.
+/// Enough to send on every link, since any failure can bring a plan that asks for that. A thread that has no link sleeps.
 fn default_senders(mesh: &Mesh, node: NodeId) -> usize {
-    let links = outbound(mesh, node).count() as u64;
-    if busiest_load(mesh, node) * most_links_of_work(mesh, node) <= SENT_BYTES_A_THREAD {
-        return 0;
-    }
-    ((load(mesh, node) * links).div_ceil(SENT_BYTES_A_THREAD).min(links) as usize).min(MAX_DEFAULT_THREADS)
+    let is_source = mesh.nodes[&node].role == Role::Source;
+    let links = outbound(mesh, node).filter(|far| far.role != Role::Keeper).count();
+    // All of a stream waits for its source's thread, so that is helped sooner.
+    let limit = if is_source { BUSY } else { VERY_BUSY };
+    let beyond = |work: &Work| {
+        let (own, sending) = (work.own + work.making, work.logging + work.sending * links as f64);
+        if own + sending > limit { sending.min(own + sending - BUSY) } else { 0.0 }
+    };
+    let cores: f64 = Work::at(mesh, node).iter().map(beyond).sum();
+    ((cores / BUSY).ceil() as usize).min(MAX_DEFAULT_SENDERS)
 }
 
 #[cfg(test)]
@@ -201,48 +223,45 @@ mod tests {
             default_threads(&mesh, mesh.node_named(name).unwrap(), cores)
         };
         assert_eq!([10, 300, 900, 3_000].map(|rate| threads(rate, "r", 32)), [1, 2, 3, 7]);
-        assert_eq!([10, 3_000, 7_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
+        assert_eq!([10, 3_000, 7_000].map(|rate| threads(rate, "a", 32)), [1, 3, 4]);
         assert_eq!([1, 2, 32].map(|cores| threads(2_000, "x", cores)), [1, 2, 7]);
     }
 
-    #[test]
-    fn only_workers_without_a_stream_send_for_others() {
-        let sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]);
-        let mesh = ["x", "y", "z"].iter().fold(sample, |sample, name| sample.receiver(name, &["r"])).mesh();
-        let relay = mesh.node_named("r").unwrap();
-        let place = |threads| {
-            let placement = super::place(&mesh, relay, NonZeroU8::new(threads));
-            let senders: Vec<_> =
-                outbound(&mesh, relay).filter_map(|link| placement.senders.get(&link).cloned()).collect();
-            ([0, 1].map(|stream| placement.worker(Lane::Stream(StreamId(stream)))), senders)
-        };
-        assert_eq!(place(3), ([2, 1], vec![]));
-        assert_eq!(place(5), ([4, 3], vec![vec![1, 2]; 3]));
-        assert_eq!(place(7), ([6, 5], vec![vec![1, 3], vec![2, 4], vec![1, 3]]));
+    /// A relay `r` with so many streams and receivers.
+    fn relay(streams: usize, rate: u32, receivers: usize, cores: u32) -> Mesh {
+        let sample = (0..streams).fold(Sample::new(), |it, number| it.stream(&format!("s{number}"), &["r"]));
+        let mut sample = (0..receivers).fold(sample, |it, number| it.receiver(&format!("x{number}"), &["r"]));
+        sample.draft.streams.iter_mut().for_each(|stream| stream.rate = rate);
+        sample.draft.nodes.iter_mut().for_each(|node| node.cores = Some(cores));
+        sample.mesh()
+    }
+
+    /// Each stream's worker, with those that send for it.
+    fn workers(mesh: &Mesh, name: &str, threads: u8) -> Vec<(usize, Vec<usize>)> {
+        let (node, threads) = (mesh.node_named(name).unwrap(), NonZeroU8::new(threads));
+        let placement = place(mesh, node, threads);
+        let workers = carried(mesh, node).map(|(&id, _)| placement.worker(Lane::Stream(id)));
+        workers.map(|it| (it, placement.teams.get(&it).cloned().unwrap_or_default().senders)).collect()
     }
 
     #[test]
-    fn one_spare_worker_is_not_given_more_links_than_it_can_carry() {
-        let mut sample = ["x", "y", "z"]
-            .iter()
-            .fold(Sample::new().stream("s", &["r"]), |sample, name| sample.receiver(name, &["r"]));
-        sample.draft.streams[0].rate = 20_000;
-        let mesh = sample.mesh();
-        let placement = super::place(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
-        assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [[1], [1]]);
+    fn only_workers_without_a_stream_send_for_others_and_none_is_left_out() {
+        let place = |threads| workers(&relay(2, 100, 3, 8), "r", threads);
+        assert_eq!(place(3), [(2, vec![]), (1, vec![])]);
+        assert_eq!(place(4), [(3, vec![1]), (2, vec![1])]);
+        assert_eq!(place(6), [(5, vec![1, 3]), (4, vec![2])]);
+    }
+
+    #[test]
+    fn the_grids_busiest_relay_has_a_sender_for_each_stream() {
+        let expected = Vec::from_iter((0..6).map(|stream| (12 - stream, vec![1 + stream])));
+        assert_eq!(workers(&relay(6, 2000, 30, 12), "r", 0), expected);
     }
 
     #[test]
     fn a_busy_streams_worker_leaves_seals_to_others() {
-        let place = |name| {
-            let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-            sample.draft.streams[0].rate = 7_000;
-            let mesh = sample.mesh();
-            let node = mesh.node_named(name).unwrap();
-            let threads = NonZeroU8::new(2 + default_senders(&mesh, node) as u8);
-            let (placement, lane) = (super::place(&mesh, node, threads), Lane::Stream(StreamId(0)));
-            (placement.worker(lane), placement.senders.len())
-        };
-        assert_eq!([place("r"), place("s")], [(1, 0), (2, 4)]);
+        let senders = |rate, name| workers(&relay(1, rate, 8, 32), name, 0)[0].1.len();
+        assert_eq!([500, 2000, 7000].map(|rate| senders(rate, "r")), [0, 1, 5]);
+        assert_eq!([500, 2500, 7000].map(|rate| senders(rate, "s0")), [0, 1, 2]);
     }
 }

@@ -14,6 +14,6 @@ mod world;
 
 pub use card::Card;
 pub use meter::Meter;
-pub use rankcast_driver::Placement;
+pub use rankcast_driver::{Placement, Team};
 pub use wire::{Conditions, Group, Wire};
 pub use world::{Factory, Happening, WALL_START, World};

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use rankcast_protocol::machine;
-use rankcast_sim::{Placement, World};
-use rankcast_topology::{LinkId, Sample};
+use rankcast_sim::{Placement, Team, World};
+use rankcast_topology::Sample;
 use rankcast_wire::{Counter, Event, LinkFault};
 
 use crate::rig::{Rig, two_paths};
 
 /// The links, the stream, the mesh lane and audits each have a worker, and a fifth sends on every other link.
 fn spread(sample: &Sample) -> Rig {
-    let senders = (0..32).step_by(2).map(|link| (LinkId(link), vec![1])).collect();
+    let teams = [(2, Team { senders: vec![1], sharers: 1, ..Team::default() })].into();
     let mut world = World::new(1, Box::new(machine));
-    world.set_placement(Placement { workers: 5, audit: Some(4), mesh: 3, streams: [2; _], senders });
+    world.set_placement(Placement { workers: 5, audit: Some(4), mesh: 3, streams: [2; _], teams });
     Rig::in_world(sample, world)
 }
 
