@@ -40,6 +40,7 @@ struct Checked {
     hash: Hash,
     key: PublicKey,
     heading: Heading,
+    last_resorts: Vec<NodeId>,
     table: Table,
 }
 
@@ -47,7 +48,11 @@ impl From<Verified<Plan>> for IndexedPlan {
     fn from(plan: Verified<Plan>) -> Self {
         let (signed, heading) = (plan.signed().clone(), plan.heading());
         let table = Table(signed.share_end(plan.table().0));
-        Self::new(Checked { signed, hash: plan.hash(), key: plan.signed_by(), heading, table }, None)
+        let last_resorts = plan.extensions.last_resorts.clone();
+        Self::new(
+            Checked { signed, hash: plan.hash(), key: plan.signed_by(), heading, last_resorts, table },
+            None,
+        )
     }
 }
 
@@ -78,6 +83,12 @@ impl IndexedPlan {
     /// The key that signed it.
     pub fn signed_by(&self) -> PublicKey {
         self.0.checked.key
+    }
+
+    /// Whether a feed is a dormant one from one of the [last resorts](crate::Extensions::last_resorts).
+    pub fn is_last_resort(&self, feed: &Feed) -> bool {
+        let is_listed = |node| self.0.checked.last_resorts.contains(&node);
+        feed.is_dormant() && self.stage(feed.parent).is_some_and(|parent| is_listed(parent.node))
     }
 
     /// Whether anything else holds this copy.

@@ -56,6 +56,9 @@ pub struct Extensions {
     /// Whether relays send packets ahead of their statement, to the stages that [take](Stage::cuts_through) them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cuts_through: bool,
+    /// From format 7: the quarantined relays whose dormant feeds a receiver takes only while its usual ones are silent. Sorted.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub last_resorts: Vec<NodeId>,
     /// In a [packed](Plan::packed) plan, this stands for the stages, the sinks, the copiers and the stirrers.
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub table: Table,

@@ -9,6 +9,7 @@
 
 mod inbox;
 mod lateness;
+mod silence;
 mod unread;
 mod window;
 
@@ -28,6 +29,7 @@ pub use self::window::FlightId;
 use self::{
     inbox::{Inbox, Place, Slot, State},
     lateness::Lateness,
+    silence::Silence,
     window::{Freshness, Window},
 };
 use crate::{
@@ -120,6 +122,7 @@ pub struct Gate {
     /// When it last heard that the log had grown.
     news_at: Time,
     lateness: Lateness,
+    silence: Silence,
 }
 
 impl Gate {
@@ -138,6 +141,7 @@ impl Gate {
             committed: None,
             news_at: Time(0),
             lateness: Lateness::default(),
+            silence: Silence::default(),
         }
     }
 
@@ -384,6 +388,15 @@ impl Gate {
         Ok(hash)
     }
 
+    /// Whether a parcel is a last resort's, while a usual feed may still bring its flight.
+    fn is_too_soon(&mut self, link: LinkId, header: &Hash, label: &Label, now: Time) -> bool {
+        self.window.get(header).is_some_and(|fresh| {
+            let (route, end) = (&fresh.route, fresh.terms.header().seqs().end);
+            feed_of(route, link, label).is_some_and(|feed| route.plan.plan.is_last_resort(&route.feeds[feed]))
+                && self.silence.may_bring(end, link, now)
+        })
+    }
+
     fn place(
         &mut self,
         link: LinkId,
@@ -393,6 +406,11 @@ impl Gate {
         packets: &mut Vec<Packet>,
         out: &mut Outbox,
     ) -> State {
+        // It is kept, and looked at again when the call for it is repeated.
+        if self.is_too_soon(link, &header, label, out.now) {
+            return State::Unlabelled;
+        }
+        let grace = self.grace();
         let place = self.window.get(&header).and_then(|fresh| {
             // False bytes are held against the key that the plan lists, so its holder must have sealed them.
             let key = fresh.terms.key(label.stage)?;
@@ -407,6 +425,7 @@ impl Gate {
             if fresh.route.feeds[feed].is_dormant() {
                 self.feeds.fed_by_dormant(link, end, fresh.is_covered(), out);
             } else {
+                self.silence.fed(link, end, grace, out.now);
                 self.feeds.fed_as_usual(link, fresh.terms.header().seqs(), fresh.is_covered(), out);
             }
             let ends = fresh.route.stages.is_empty() || self.feeds.has(end);

@@ -2,7 +2,7 @@
 //!
 //! They get only the room that the stream's own flows leave, and change nothing else in the layout but widths.
 
-use rankcast_topology::{Role, Topology};
+use rankcast_topology::{Format, NodeId, Role, Topology};
 
 use super::{
     Ground, Layout,
@@ -70,6 +70,11 @@ impl Standbys<'_> {
         for way in (0..dormant.len()).filter(|&way| dormant[way]) {
             let (head, Some(parent)) = (graph.ways[way].head, gives(way)) else { continue };
             let feed = self.feed(way, parent, (self.room(way), self.dormant_carriage(way)), layout);
+            let parent = graph.nodes[graph.ways[way].tail];
+            if let (true, Err(at)) = (self.is_last_resort(parent), layout.last_resorts.binary_search(&parent))
+            {
+                layout.last_resorts.insert(at, parent);
+            }
             match (stages[head], layout.sinks.binary_search_by_key(&graph.nodes[head], |sink| sink.node)) {
                 (Some(stage), _) => layout.stages[usize::from(stage)].feeds.push(feed),
                 (None, Ok(sink)) => layout.sinks[sink].feeds.push(feed),
@@ -95,9 +100,20 @@ impl Standbys<'_> {
         }
     }
 
+    /// Whether a relay is quarantined, and may stand by all the same for receivers that have no other detour. They take its
+    /// packets only while their usual feeds are silent, which says something only where flights are frequent.
+    fn is_last_resort(&self, node: NodeId) -> bool {
+        self.conditions.quarantined.contains(&node)
+            && self.topology.format >= Format::Seven
+            && self.ground.tariff.rate * Feed::GRACE.as_secs_f64() >= 2.0
+    }
+
     /// A way's use, if the layout has none for it, and its length.
     fn survey(&self, way: WayId) -> (Use, Length) {
-        let doubt = if self.ground.footings[way].avoidance <= Avoidance::Metered { 0 } else { DOUBTFUL };
+        let graph = self.ground.graph;
+        let is_last_resort = self.is_last_resort(graph.nodes[graph.ways[way].tail]);
+        let is_good = self.ground.footings[way].avoidance <= Avoidance::Metered && !is_last_resort;
+        let doubt = if is_good { 0 } else { DOUBTFUL };
         let length = self.ground.graph.ways[way].delay.as_micros() as Length + HOP + doubt;
         (if self.room(way) == self.ground.tariff.n { Use::Free } else { Use::Closed }, length)
     }
@@ -106,12 +122,15 @@ impl Standbys<'_> {
     fn room(&self, way: WayId) -> usize {
         let Ground { graph, footings, tariff, .. } = self.ground;
         let (footing, link, head) = (&footings[way], graph.ways[way].link, graph.nodes[graph.ways[way].head]);
+        let is_last_resort = self.is_last_resort(graph.nodes[graph.ways[way].tail]);
         let is_shunned = || {
             self.topology.links[&link].drained
                 || self.topology.nodes[&head].drained
-                || self.conditions.falsifying.contains(&(link, head))
+                || self.conditions.falsifying.contains(&(link, head)) && !is_last_resort
         };
-        if footing.avoidance != Avoidance::None && is_shunned() {
+        // No relay may mix a convicted liar's packets.
+        let would_taint = graph.roles[graph.ways[way].head] == Role::Relay && is_last_resort;
+        if footing.avoidance != Avoidance::None && is_shunned() || would_taint {
             return 0;
         }
         let widest = |carriage| tariff.widest(footing.share - self.loads[way], &carriage);
@@ -138,7 +157,7 @@ impl Standbys<'_> {
         let idle = |at: Vertex| {
             let node = graph.nodes[at];
             let usable = graph.roles[at] == Role::Relay
-                && !self.conditions.quarantined.contains(&node)
+                && (!self.conditions.quarantined.contains(&node) || self.is_last_resort(node))
                 && !self.topology.nodes[&node].drained;
             Post { planned: None, gives: usable, takes: usable }
         };
@@ -161,7 +180,7 @@ impl Standbys<'_> {
             emitted.push(arrival(at, &stage.feeds, &emitted));
             let gives = (id == 0 || idle(at).gives)
                 && usize::from(stage.need) >= tariff.n
-                && containment.is_none_or(|it| it.is_clean(id));
+                && (containment.is_none_or(|it| it.is_clean(id)) || self.is_last_resort(stage.node));
             // Flows cross a relay with several stages both ways, and leave it no link to spare.
             let takes = id > 0 && stages[at].is_none() && containment.is_none_or(|it| !it.copies(id));
             if stages[at].is_none() || gives && !posts[at].gives {

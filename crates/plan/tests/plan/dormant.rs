@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankcast_plan::{Conditions, Plan, Stage};
-use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, Role, Sample};
 
 use crate::{
     judge::{Failure, all_feeds, fullest, max_flow},
@@ -99,6 +99,22 @@ fn a_relay_that_is_down_stays_a_standby_and_one_that_lies_or_is_drained_does_not
     let mut sample = two_paths();
     sample.draft.nodes.iter_mut().find(|node| node.name == "a").unwrap().drained = true;
     assert!(dormant(&sample.mesh(), only(&plan(&sample.mesh()))).is_empty());
+}
+
+#[test]
+fn a_quarantined_relay_is_the_last_resort_of_a_busy_streams_receivers_and_of_no_relay() {
+    let relays = Sample::new().stream("s", &["a", "b", "liar"]).link("a", "c").link("liar", "c");
+    let mut sample =
+        relays.receiver("x", &["a", "liar"]).receiver("y", &["a", "liar", "b"]).receiver("z", &["c"]);
+    sample.draft.streams[0].rate = 200;
+    for (format, expected) in [(Format::Seven, &["liar>x"][..]), (Format::Six, &[])] {
+        sample.draft.format = Some(format);
+        let (mesh, liar) = (sample.mesh(), sample.mesh().node_named("liar").unwrap());
+        let planning = plan_under(&mesh, &Conditions { quarantined: [liar].into(), ..Conditions::default() });
+        let from_liar = dormant(&mesh, only(&planning)).into_iter().filter(|it| it.starts_with("liar"));
+        assert_eq!(Vec::from_iter(from_liar), expected);
+        assert_eq!(only(&planning).extensions.last_resorts, vec![liar; expected.len()]);
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod hostile;
 mod junk;
 mod keeping;
 mod lag;
+mod last_resort;
 mod lines;
 mod metered;
 mod monitoring;
