@@ -31,6 +31,7 @@ enum Moves {
     Any,
 }
 
+#[derive(Clone)]
 struct Spreading<'a> {
     ground: &'a Ground<'a>,
     /// For each way, its length, if it is wide and not avoided.
@@ -48,25 +49,22 @@ struct Spreading<'a> {
 pub fn spread(ground: &Ground, legs: Legs) -> Legs {
     let Some(mut tree) = Spreading::new(ground, &legs) else { return legs };
     tree.shorten();
-    let declared =
-        |tree: &Spreading, node: Vertex| ground.graph.machines[node].declared_fill(tree.count(node, 0));
     // Each pass may cost receivers more time, and so is for fewer nodes.
     let stuck = tree.relieve(Moves::Level, |tree, node, _| tree.fill(node, 0) > BUSY);
     if stuck > BUSY {
         let is_fullest = |tree: &Spreading, node, stuck: f64| tree.fill(node, 0) > stuck.max(BUSY);
         tree.relieve(Moves::Any, |tree, node, stuck| {
-            is_fullest(tree, node, stuck) || declared(tree, node) > 1.0 - RESERVED
+            is_fullest(tree, node, stuck) || tree.declared_fill(node) > 1.0 - RESERVED
         });
     }
     tree.leave_room_for_orphans();
-    let least = tree.bound;
-    for bound in (1..=STEPS).map(|step| least + least * step / STEPS).chain([i64::MAX]) {
-        if (0..tree.feeds.len()).all(|node| tree.children[node].is_empty() || declared(&tree, node) <= 1.0) {
-            break;
-        }
-        tree.bound = bound;
-        tree.hang_idle_relays();
-        tree.relieve(Moves::Any, |tree, node, _| declared(tree, node) > 1.0);
+    // If some node must pass what it declares, it limits the mesh, and nobody takes a longer way to spare one that is less full.
+    let mut longer = tree.clone();
+    let fullest = longer.lengthen(1.0);
+    if fullest > 1.0 {
+        tree.lengthen(fullest);
+    } else {
+        tree = longer;
     }
     tree.legs()
 }
@@ -226,7 +224,9 @@ impl<'a> Spreading<'a> {
             if entry(self, node, stuck).is_none() {
                 continue;
             }
-            match self.chain(node, moves).filter(|chain| self.follow(chain, moves)) {
+            let cheapest = self.chain(node, Moves::Level);
+            let chain = cheapest.or_else(|| (moves == Moves::Any).then(|| self.chain(node, moves))?);
+            match chain.filter(|chain| self.follow(chain, moves)) {
                 Some(chain) => {
                     open.extend([node, self.ends(chain[0]).0].iter().filter_map(|&it| entry(self, it, stuck)))
                 }
@@ -235,6 +235,27 @@ impl<'a> Spreading<'a> {
         }
         self.prune();
         stuck
+    }
+
+    /// Lets paths grow until no node needs more than this share of what it declares. Returns the most that one then needs.
+    fn lengthen(&mut self, limit: f64) -> f64 {
+        let fullest = |tree: &Self| {
+            let parents = (0..tree.feeds.len()).filter(|&node| !tree.children[node].is_empty());
+            parents.map(|node| tree.declared_fill(node)).fold(0.0, f64::max)
+        };
+        let least = self.bound;
+        for bound in (1..=STEPS).map(|step| least + least * step / STEPS).chain([i64::MAX]) {
+            if fullest(self) > limit {
+                self.bound = bound;
+                self.hang_idle_relays();
+                self.relieve(Moves::Any, |tree, node, _| tree.declared_fill(node) > limit);
+            }
+        }
+        fullest(self)
+    }
+
+    fn declared_fill(&self, node: Vertex) -> f64 {
+        self.ground.graph.machines[node].declared_fill(self.count(node, 0))
     }
 
     /// The declared share of a node that it would need with so many `more` children, and the worst death's orphans.

@@ -14,9 +14,9 @@ use crate::{
 type Families = BTreeMap<NodeId, Vec<NodeId>>;
 
 /// The grid of `scenarios/bench/whole-grid.toml`.
-fn grid(seed: u64) -> Mesh {
+fn grid(seed: u64, rate: u32) -> Mesh {
     let mut sample = generated((6, 160, 900), seed);
-    sample.draft.streams.iter_mut().for_each(|stream| stream.rate = 2000);
+    sample.draft.streams.iter_mut().for_each(|stream| stream.rate = rate);
     sample.draft.links.iter_mut().for_each(|link| link.loss = 0.01);
     for node in &mut sample.draft.nodes {
         let is_relay = node.role == Role::Relay;
@@ -89,7 +89,7 @@ fn fewest_children(mesh: &Mesh, dead: Option<NodeId>) -> usize {
 #[test]
 fn the_grids_fullest_relay_is_within_a_tenth_of_the_best_before_and_after_a_death() {
     for seed in 1..=4 {
-        let mesh = grid(seed);
+        let mesh = grid(seed, 2000);
         let planner = Planner::new(&mesh);
         for dead in [None, mesh.nodes.keys().copied().max_by_key(|&node| mesh.neighbours(node).len())] {
             let conditions = dead.map(|dead| death(&mesh, dead)).unwrap_or_default();
@@ -115,6 +115,23 @@ fn the_grids_fullest_relay_is_within_a_tenth_of_the_best_before_and_after_a_deat
             println!("seed {seed}, {dead:?}: {fullest:.1} children, and {best} at best");
             assert!(fullest <= (1.1 * best as f64).ceil(), "seed {seed}, {dead:?}: {fullest} for {best}");
         }
+    }
+}
+
+#[test]
+fn paths_do_not_grow_to_spare_nodes_that_are_less_full_than_one_which_cannot_be_spared() {
+    let mesh = grid(1, 2400);
+    let planner = Planner::new(&mesh);
+    for (&id, stream) in &mesh.streams {
+        let plan = &planner.plan(id, stream.sources[0], &Conditions::default()).plans[0];
+        println!(
+            "{:?} {} {}",
+            plan.fullest_node(&mesh),
+            deepest(plan),
+            least_depth(&mesh, stream.sources[0])
+        );
+        assert!(plan.fullest_node(&mesh) > Some(1.0));
+        assert!(deepest(plan) <= least_depth(&mesh, stream.sources[0]) + 1);
     }
 }
 
