@@ -34,6 +34,8 @@ So now there are four passes, each for fewer nodes and at a higher price. The me
 3. A relay that could not take a neighbour's orphans gives up other children.
 4. A node that is still over what it declares gives up any child, also to an idle relay. Paths lengthen in steps. With no steps, and from 90%, one plan went from 13 to 21 hops to save one child.
 
+The fourth pass failed on the whole grid. The lab declared 3,000 batches a second, at which two relays could not be kept within their cards, and one stream went from 13 hops to 19 in vain. Now, if some node must stay over what it declares, no path grows to spare one that is less full. The scenarios declare 2,200.
+
 Only trees of whole feeds are spread. Where narrow links must add up, a full node only makes each further child dearer than any path. A mesh with no node over half full is planned as before.
 
 **What no plan can do.** A card of 120 Gbit/s carries 16 children. The generator links each receiver to its two nearest relays, so two close relays can share over twenty. On seed 1, a death leaves 23 receivers or 28 with one relay, and on seed 3 it leaves 21.
@@ -53,6 +55,9 @@ A quarantined relay had no dormant feeds, so they lived on its repairs until the
 The plan lists such *last resorts*. They feed no relay, and only receivers that have no other detour. Silence means nothing on a sparse stream, so it needs 200 batches a second. A slower stream still waits for the new plan.
 In the simulator, the slowest batch after the kill fell from 271 ms to under 40. Our first rule called a feed silent after 10 ms, which let most of the liar's flights in, as a source may gather for longer. It now allows the last gap between flights, and 5 ms.
 
+**That has not mended the dilated quarter.** Its slowest batch took 410 and 459 ms in two runs. The first showed two faults, which are mended: a parcel that came too soon was refused for good, and a plan dropped the last resort once its repairs had been false.
+In the second, the detour began after about 25 ms. But the lab's liar forged each called parcel anew, fell behind, and let offers lapse, after which its receivers lived on repairs again. It now keeps its forgeries, and the run has not been repeated.
+
 ## Threads
 
 Links were dealt to sending threads at the start, in the topology's order, whether plans used them or not. A relay with 36 links gave senders to the first 13, of which about five were in use.
@@ -64,4 +69,4 @@ Links were dealt to sending threads at the start, in the topology's order, wheth
 | **Deal a link when it becomes busy** | Chosen. It follows plans, detours and repairs alike, in 50 lines. |
 
 A stream's thread keeps its links to relays, as a hand-over would add to every hop. It keeps others until it is 40% busy by the table. The number of senders is what all links together could need, as one with no link only sleeps.
-THREADS
+On the whole grid, dilated, the busiest honest relay's busiest thread went from 83% to 52%. That run also had the new flow control and the new plans, so it is not this change's gain alone, which we have not measured.
