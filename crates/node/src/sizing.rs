@@ -154,11 +154,7 @@ fn teams(mesh: &Mesh, node: NodeId, workers: &[u8; 256], idle: usize) -> BTreeMa
             senders: (1..=idle).filter(|sender| (sender - 1) % groups == nth % groups).collect(),
             sharers: (0..works.len()).filter(|other| other % groups == nth % groups).count(),
             own_work: links(own),
-            kept: if is_source {
-                0
-            } else {
-                links(std::env::var("KEPT").map_or(BUSY, |it| it.parse().unwrap()) - own)
-            },
+            kept: if is_source { 0 } else { links(BUSY - own) },
             kept_if_urgent: links(VERY_BUSY - own),
         };
         (workers[usize::from(id.0)].into(), team)

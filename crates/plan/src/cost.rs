@@ -213,6 +213,7 @@ impl Plan {
     /// The share of its declared cores or card that the fullest node of this plan needs, if every stream loads nodes as
     /// this one does. It is none if one of them declares no cores.
     pub fn fullest_node(&self, topology: &Topology) -> Option<f64> {
+        topology.resources(self.stages.first()?.node).cores?;
         let mut children = BTreeMap::<NodeId, f64>::new();
         children.extend(
             self.stages

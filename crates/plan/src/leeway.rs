@@ -107,7 +107,7 @@ impl Room {
             flight_gap: flight_gap(plans, topology),
             fullest_link: plans.first().map_or(0.0, |plan| f64::from(plan.fill_permille) / 1000.0),
             are_links_capped: plans.iter().all(is_capped),
-            fullest_node: None,
+            fullest_node: plans.iter().try_fold(0.0, |most, it| Some(it.fullest_node(topology)?.max(most))),
         }
     }
 }

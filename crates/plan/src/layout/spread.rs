@@ -93,7 +93,11 @@ impl<'a> Spreading<'a> {
         }
         (0..graph.nodes.len()).find(|&node| !tree.children[node].is_empty() && tree.fill(node, 0) > BUSY)?;
         let ways = ground.footings.iter().enumerate().map(|(way, it)| {
-            let is_good = it.avoidance == Avoidance::None && it.widest == n && !it.underprotected && !it.aside;
+            let is_good = it.avoidance <= Avoidance::Metered
+                && it.widest == n
+                && !it.carriage.copies
+                && !it.underprotected
+                && !it.aside;
             is_good.then(|| Price::of(ground, way).cost)
         });
         tree.lengths = ways.collect();
