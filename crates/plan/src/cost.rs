@@ -80,9 +80,9 @@ impl Cost {
 pub struct Work {
     /// The cores for all that does not grow with the node's children, but for sending to keepers.
     pub own: f64,
-    /// The cores for making one child's feed.
+    /// The cores for making a feed, which all children share.
     pub making: f64,
-    /// The cores for sealing and sending it, which another thread can do.
+    /// The cores for sealing and sending it to one child, which another thread can do.
     pub sending: f64,
     /// The same for all of a source's keepers.
     pub logging: f64,
@@ -115,7 +115,11 @@ impl Work {
         let keepers = if role == Role::Source { stream.keepers.len() as f64 } else { 0.0 };
         Self {
             own,
-            making: Cost::OUTPUT.cores(flights, feed_bytes),
+            making: if matches!(role, Role::Source | Role::Relay) {
+                Cost::OUTPUT.cores(flights, feed_bytes)
+            } else {
+                0.0
+            },
             sending: moving(Cost::SEND, feed_bytes),
             logging: keepers * moving(Cost::SEND, tariff.fetched()),
             feed_bytes,
@@ -184,7 +188,7 @@ impl Machine {
         let card = resources.nic_mbit.map_or(f64::INFINITY, |mbit| f64::from(mbit) * 1e6 / 8.0);
         let is_fed = matches!(topology.nodes[&node].role, Role::Relay | Role::Receiver);
         Self {
-            cores: (sum(|it| it.own + it.logging) / cores, sum(|it| it.making + it.sending) / cores),
+            cores: (sum(|it| it.own + it.making + it.logging) / cores, sum(|it| it.sending) / cores),
             declares_cores: resources.cores.is_some(),
             card: (sum(|it| it.log_bytes) / card, sum(|it| it.feed_bytes) / card),
             child_bytes: sum(|it| it.feed_bytes),

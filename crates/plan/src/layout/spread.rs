@@ -93,7 +93,7 @@ impl<'a> Spreading<'a> {
         }
         (0..graph.nodes.len()).find(|&node| !tree.children[node].is_empty() && tree.fill(node, 0) > BUSY)?;
         let ways = ground.footings.iter().enumerate().map(|(way, it)| {
-            let is_good = it.avoidance <= Avoidance::Metered
+            let is_good = it.avoidance == Avoidance::None
                 && it.widest == n
                 && !it.carriage.copies
                 && !it.underprotected
