@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Node, NodeId, Role, Stream, Topology};
+use rankcast_topology::{Node, NodeId, Resources, Role, Stream, Topology};
 
 use crate::{
     Feed, Loss, Plan,
@@ -88,7 +88,7 @@ pub struct Work {
     pub logging: f64,
     /// A feed's bytes a second, with IP headers.
     pub feed_bytes: f64,
-    /// What a source sends to all its keepers.
+    /// What a source sends to all its keepers, or a keeper takes.
     pub log_bytes: f64,
 }
 
@@ -123,7 +123,7 @@ impl Work {
             sending: moving(Cost::SEND, feed_bytes),
             logging: keepers * moving(Cost::SEND, tariff.fetched()),
             feed_bytes,
-            log_bytes: keepers * tariff.fetched(),
+            log_bytes: if role == Role::Keeper { 1.0 } else { keepers } * tariff.fetched(),
         }
     }
 
@@ -146,15 +146,11 @@ impl Work {
 /// counts on no more of a node than that.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Machine {
-    /// The share of its cores with no child, and what each adds.
-    cores: (f64, f64),
-    declares_cores: bool,
-    /// The same for what its network card sends, if it declares one.
-    card: (f64, f64),
-    /// The share of the card that what comes in takes.
-    inbound: f64,
-    /// The bytes a second that one child gets of all streams.
-    pub(crate) child_bytes: f64,
+    /// The sum over its streams.
+    pub(crate) work: Work,
+    /// The cores of its busiest stream that no other thread can take over.
+    pub(crate) serial: f64,
+    resources: Resources,
 }
 
 impl Machine {
@@ -182,34 +178,42 @@ impl Machine {
     }
 
     fn new(topology: &Topology, node: NodeId, works: &[Work]) -> Self {
-        let (resources, sum) =
-            (topology.resources(node), |of: fn(&Work) -> f64| works.iter().map(of).sum::<f64>());
-        let cores = f64::from(resources.cores.unwrap_or(USUAL_CORES));
-        let card = resources.nic_mbit.map_or(f64::INFINITY, |mbit| f64::from(mbit) * 1e6 / 8.0);
-        let is_fed = matches!(topology.nodes[&node].role, Role::Relay | Role::Receiver);
+        let sum = |of: fn(&Work) -> f64| works.iter().map(of).sum::<f64>();
         Self {
-            cores: (sum(|it| it.own + it.making + it.logging) / cores, sum(|it| it.sending) / cores),
-            declares_cores: resources.cores.is_some(),
-            card: (sum(|it| it.log_bytes) / card, sum(|it| it.feed_bytes) / card),
-            child_bytes: sum(|it| it.feed_bytes),
-            inbound: if is_fed { sum(|it| it.feed_bytes) / card } else { 0.0 },
+            work: Work {
+                own: sum(|it| it.own),
+                making: sum(|it| it.making),
+                sending: sum(|it| it.sending),
+                logging: sum(|it| it.logging),
+                feed_bytes: sum(|it| it.feed_bytes),
+                log_bytes: sum(|it| it.log_bytes),
+            },
+            serial: works.iter().map(|it| it.own + it.making).fold(0.0, f64::max),
+            resources: topology.resources(node),
         }
     }
 
-    /// The shares of its cores and of its card that it needs with so many whole feeds to send. Each is none if not declared.
-    pub fn shares(&self, children: f64) -> [Option<f64>; 2] {
-        let [cores, card] = [self.cores, self.card].map(|(idle, each)| idle + each * children);
-        [Some(cores).filter(|_| self.declares_cores), Some(card.max(self.inbound)).filter(|&card| card > 0.0)]
+    /// The cores that it needs with so many whole feeds to send.
+    pub(crate) fn cores(&self, children: f64) -> f64 {
+        self.work.own + self.work.making + self.work.logging + self.work.sending * children
     }
 
-    /// The larger of those, or 0.
-    pub fn declared_fill(&self, children: f64) -> f64 {
-        self.shares(children).into_iter().flatten().fold(0.0, f64::max)
+    /// The larger of the shares that so many `cores` and `bytes` a second take of what it declares, if it declares either.
+    pub(crate) fn share(&self, cores: f64, bytes: f64) -> Option<f64> {
+        let cores = self.resources.cores.map(|declared| cores / f64::from(declared));
+        let card = self.resources.nic_mbit.map(|declared| bytes * 8e-6 / f64::from(declared));
+        cores.into_iter().chain(card).reduce(f64::max)
+    }
+
+    /// The same with so many whole feeds to send, or 0.
+    pub(crate) fn declared_fill(&self, children: f64) -> f64 {
+        self.share(self.cores(children), self.work.log_bytes + self.work.feed_bytes * children).unwrap_or(0.0)
     }
 
     /// The same, with a usual machine's cores where it declares none.
     pub(crate) fn fill(&self, children: f64) -> f64 {
-        self.declared_fill(children).max(self.cores.0 + self.cores.1 * children)
+        let cores = f64::from(self.resources.cores.unwrap_or(USUAL_CORES));
+        self.declared_fill(children).max(self.cores(children) / cores)
     }
 }
 
@@ -233,7 +237,7 @@ impl Plan {
         let machines = topology.nodes.keys().zip(Machine::all(topology));
         let mut planned = machines.filter_map(|(node, machine)| Some((machine, *children.get(node)?)));
         planned.try_fold(0.0, |most, (it, children)| {
-            it.declares_cores.then(|| it.declared_fill(children).max(most))
+            it.resources.cores.map(|_| it.declared_fill(children.max(1.0)).max(most))
         })
     }
 }

@@ -83,6 +83,20 @@ impl Topology {
         Some((self.resources(node).memory_mb?.saturating_sub(least) + LEAST_SPARE_MB) as usize * MEGABYTE)
     }
 
+    /// The least `memory_mb` whose buffers carry a node's live feed at the declared rates. The whole grid runs with about these.
+    pub fn needed_mb(&self, node: NodeId) -> u32 {
+        let role = self.nodes[&node].role;
+        let seconds = match role {
+            Role::Source => 1.5,
+            Role::Keeper => 0.7,
+            Role::Relay => 0.3,
+            Role::Receiver => 0.07,
+            Role::Monitor => 0.0,
+        };
+        let buffers = (seconds * self.coded_load(node) / MEGABYTE as f64) as u32;
+        least_mb(role, self.additions.stores.get(&node).copied()).saturating_add(buffers)
+    }
+
     /// The most bytes that a node may hold in a buffer, over all its streams and links.
     pub fn allowance(&self, node: NodeId, buffer: Buffer) -> usize {
         self.spare_bytes(node)

@@ -125,6 +125,10 @@ impl fmt::Display for Summary {
                 "\nVOID: the host did not keep up, so no time above counts. Give --dilate a higher factor."
             )?;
         }
-        if self.ok { write!(f, "\nEvery promise held.") } else { write!(f, "\nThe run failed.") }
+        match (self.ok, self.void) {
+            (false, _) => write!(f, "\nThe run failed."),
+            (true, true) => Ok(()),
+            (true, false) => write!(f, "\nEvery promise held."),
+        }
     }
 }

@@ -5,7 +5,9 @@ use std::{
     fmt::{Display, Formatter, Result},
 };
 
-use super::{CatchUp, Line, MachineLoad, Report, Store, StreamReport, catch_up::OUTAGE_S};
+use rankcast_topology::Role;
+
+use super::{CatchUp, Demand, Late, Line, Needs, Report, Store, StreamReport, catch_up::OUTAGE_S};
 
 /// Lists stop here. The JSON form has everything.
 const MOST_LINES: usize = 8;
@@ -22,6 +24,13 @@ impl Display for Report {
                     (headroom * 100.0).floor() / 100.0
                 )?;
                 writeln!(f, "Bottleneck: {}.", some(&self.bottlenecks))?;
+                if headroom > 0.0 && headroom < 1.0 {
+                    writeln!(
+                        f,
+                        "It needs at least {:.2} times its capacity.",
+                        (100.0 / headroom).ceil() / 100.0
+                    )?;
+                }
             }
         }
         self.streams(f)?;
@@ -37,13 +46,12 @@ impl Display for Report {
             copied.map(|load| format!("{} toward {}: {:.0} kbit/s", load.link, load.to, 1e3 * load.mbit));
         section(f, "Links that carry signed copies", copied.collect())?;
         section(f, "What each line of an addressed_only receiver needs", self.lines(|_| true))?;
-        let (over, within) = self.machines.split_at(self.machines.partition_point(|it| it.fill() > 1.0));
-        section(f, "Nodes that need more than they declare", over.iter().map(machine).collect())?;
-        section(
-            f,
-            "Fullest nodes within what they declare",
-            within.iter().take(MOST_LINES / 2).map(machine).collect(),
-        )?;
+        self.machines(f)?;
+        let late =
+            self.streams.iter().flat_map(|stream| stream.late.iter().map(move |it| (&stream.name, it)));
+        let late =
+            late.map(|(name, Late { receiver, delay_ms })| format!("{name} at {receiver}: {delay_ms:.0} ms"));
+        section(f, "Receivers that are further away than within_ms", late.collect())?;
         let thinned = self.loads.iter().filter(|load| load.fewer_spares);
         let thinned = thinned.map(|load| format!("{} toward {}", load.link, load.to));
         section(f, "No room for all spares, so more is repaired behind", thinned.collect())?;
@@ -81,10 +89,11 @@ impl Display for Report {
     }
 }
 
-fn machine(MachineLoad { node, cores, card }: &MachineLoad) -> String {
-    let shares = [(cores, "cores"), (card, "network card")].into_iter();
-    let shares = shares.filter_map(|(share, of)| Some(format!("{:.0}% of its {of}", 100.0 * (*share)?)));
-    format!("{node}: {}", Vec::from_iter(shares).join(", and "))
+fn excess(node: &str, Demand { cores, gbit, share }: Demand) -> String {
+    format!(
+        "{node} needs {cores:.1} cores and {gbit:.3} Gbit/s, {:.0}% of what it declares",
+        100.0 * share.unwrap_or(0.0)
+    )
 }
 
 impl Report {
@@ -101,6 +110,28 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+
+    /// The busiest node of each role, and then those that are too small.
+    fn machines(&self, f: &mut Formatter) -> Result {
+        let roles = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
+        let busiest =
+            Vec::from_iter(roles.iter().filter_map(|&role| self.machines.iter().find(|it| it.role == role)));
+        let title = "busiest of each role";
+        let width = busiest.iter().map(|it| it.node.chars().count()).fold(title.len(), usize::max);
+        writeln!(f, "\n{title:width$}  cores  Gbit/s  after a relay's death  memory MB  disk MB")?;
+        for Needs { node, usual, after_a_death: after, memory_mb, disk_mb, .. } in busiest {
+            let after = format!("{:.2} and {:.3}", after.cores, after.gbit);
+            let Demand { cores, gbit, .. } = usual;
+            writeln!(f, "{node:width$}  {cores:5.2}  {gbit:6.3}  {after:>21}  {memory_mb:9}  {disk_mb:7}")?;
+        }
+        let (over, others): (Vec<_>, Vec<_>) = self.machines.iter().partition(|it| it.usual.is_too_much());
+        section(f, "Nodes that are too small", over.iter().map(|it| excess(&it.node, it.usual)).collect())?;
+        let heirs = others.iter().filter(|it| it.after_a_death.is_too_much());
+        let heir = |it: &&Needs| {
+            Some(format!("without {}, {}", it.worst_death.as_ref()?, excess(&it.node, it.after_a_death)))
+        };
+        section(f, "Nodes that are too small after a relay's death", heirs.filter_map(heir).collect())
     }
 
     /// One line of text for each need, the greatest first.

@@ -204,14 +204,44 @@ fn the_report_names_a_node_that_no_plan_keeps_within_what_it_declares() {
     let mut sample =
         (1..=4).fold(small_card(), |sample, number| sample.receiver(&format!("y{number}"), &["near"]));
     let report = Report::new(&sample.mesh());
-    assert!(
-        matches!(&report.machines[..], [it] if it.node == "near" && it.card > Some(1.0) && it.cores.is_none())
-    );
-    assert!(report.to_string().contains("Nodes that need more than they declare"), "{report}");
+    let over = Vec::from_iter(report.machines.iter().filter(|it| it.usual.is_too_much()));
+    assert!(matches!(over[..], [it] if it.node == "near"), "{report}");
+    assert!(report.to_string().contains("Nodes that are too small:\n  near needs"), "{report}");
 
     let fullest = |mesh: Mesh| plan(&mesh).plans[0].fullest_node(&mesh);
     assert_eq!(fullest(sample.mesh()), None);
     sample.draft.nodes.iter_mut().for_each(|node| node.cores = Some(4));
     let share = fullest(sample.mesh()).unwrap();
-    assert!((share - report.machines[0].card.unwrap()).abs() < 0.1, "{share}");
+    assert!((share - over[0].usual.share.unwrap()).abs() < 0.1, "{share}");
+}
+
+#[test]
+fn a_relay_needs_room_for_the_receivers_that_a_death_leaves_to_it() {
+    let sample = Sample::new().stream("s", &["a", "b"]);
+    let mut sample =
+        (1..=6).fold(sample, |sample, number| sample.receiver(&format!("x{number}"), &["a", "b"]));
+    sample.draft.streams[0].rate = 2_000;
+    let all = rankcast_plan::report::needs(&sample.mesh());
+    let of = |name: &str| all.iter().find(|it| it.node == name).unwrap();
+    // 2,000 batches of 48,000 B are 0.77 Gbit/s, and coding adds a third or more.
+    let feed = of("x1").usual.gbit;
+    assert!((1.0..1.3).contains(&feed), "{feed}");
+    assert!((of("a").usual.gbit + of("b").usual.gbit - 6.0 * feed).abs() < 0.1 * feed);
+    for (heir, dead) in [(of("a"), "b"), (of("b"), "a")] {
+        assert!((heir.after_a_death.gbit - 6.0 * feed).abs() < 0.1 * feed, "{heir:?}");
+        assert!(heir.after_a_death.cores > heir.usual.cores && heir.worst_death.as_deref() == Some(dead));
+    }
+    let keeper = all.iter().find(|it| it.role == Role::Keeper).unwrap();
+    assert!(keeper.disk_mb > 96 * 30 && (0.77..0.9).contains(&keeper.usual.gbit), "{keeper:?}");
+}
+
+#[test]
+fn the_report_lists_the_receivers_that_are_too_far_away() {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("near", &["r"]).receiver("far", &["r"]);
+    sample.draft.links.last_mut().unwrap().delay_ms = 80.0;
+    let report = Report::new(&sample.mesh());
+    assert!(
+        matches!(&report.streams[0].late[..], [it] if it.receiver == "far" && it.delay_ms > 80.0),
+        "{report}"
+    );
 }

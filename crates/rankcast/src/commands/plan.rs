@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::{print, println};
 use anyhow::{Result, bail, ensure};
-use rankcast_plan::report::{Line, Report, Shortfall};
+use rankcast_plan::report::{Line, Needs, Report, Shortfall};
 
 use crate::operator::Desk;
 
@@ -39,6 +39,13 @@ pub fn run(args: Args) -> Result<()> {
     {
         bail!(
             "{receiver}'s own batches need {needed_kbit} kbit/s: widen {link}, or lower its addressed_rate"
+        );
+    }
+    if let Some(Needs { node, usual, .. }) = report.machines.iter().find(|it| it.usual.is_too_much()) {
+        bail!(
+            "{node} needs {:.1} cores and {:.0} Mbit/s, which is more than it declares: give it a larger machine, give its children other uplinks, or lower the rates",
+            usual.cores,
+            1e3 * usual.gbit
         );
     }
     // A plan may reach everybody, and need more of a link than there is.

@@ -495,6 +495,7 @@ fn a_dilated_run_is_void_if_over_one_in_a_hundred_of_any_hosts_timers_were_late(
         records.dilations = vec![host(1_000_000, 0), host(1000, late)];
         let summary = breaks(&records, &[]);
         assert_eq!((summary.void, summary.to_string().contains("VOID")), (void, void));
+        assert_eq!(summary.to_string().contains("Every promise held"), !void);
         let figures = ["dilation", "max_cores.receiver", "max_gbit.receiver"].map(|it| summary.figure(it));
         assert_eq!(figures, [20.0, 1.5, 2.0].map(Some));
     }
