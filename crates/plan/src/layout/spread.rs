@@ -19,7 +19,7 @@ use super::{
 use crate::graph::{Graph, RESERVED, Vertex, WayId};
 
 /// A node that is no fuller than this keeps its children, who are then as near to the source as can be.
-const BUSY: f64 = 0.5;
+const BUSY: f64 = 0.45;
 /// To keep a node within what it declares, paths grow to twice the bound in so many steps, and then without limit.
 const STEPS: i64 = 8;
 
