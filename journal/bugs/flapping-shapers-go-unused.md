@@ -108,3 +108,5 @@ With A and C, none of the 72 runs that we repeated lost a batch, with buckets of
 **What it costs.** A flapping shaper is flooded now and then, and for up to 30 s after its last good spell. A full shaper beyond 250 ms gets a loan of 1.2 s of its rate every few seconds, which a deep queue turns into delay.
 
 **Tests.** `scenarios/shaper-that-fades-again-and-again.toml` and `scenarios/long-shaper-that-fades-again-and-again.toml`. Both fail with loans alone.
+
+**Loans back to back lost.** On a trunk of 400 ms that had faded to 120 kbit/s, a loan could just miss the fade's end, and the next then found it 3 s later. We dropped the payback and shortened the pause between long loans, to none or to 300 ms. That made it worse: 15 and 10 of 128 seeds lost batches, against 3, and 17 with smaller loans. We did not trace why, but a line that is overdriven all the time loses more of its requests and answers. It was not committed.
