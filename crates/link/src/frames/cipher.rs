@@ -61,16 +61,17 @@ pub(super) enum Aead {
 }
 
 impl Aead {
-    /// Encrypts a frame where it lies.
-    pub(super) fn seal(&self, number: u64, frame: &mut [u8]) -> Tag {
+    /// Encrypts a frame into `sealed`, which is as long.
+    pub(super) fn seal(&self, number: u64, frame: &[u8], sealed: &mut [u8]) -> Tag {
         match self {
             Self::Gcm(key) => {
+                sealed.copy_from_slice(frame);
                 let nonce = Nonce::assume_unique_for_key(nonce(number));
-                let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), frame).ok();
+                let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), sealed).ok();
                 tag.and_then(|tag| tag.as_ref().try_into().ok()).expect("a frame is within GCM's limit")
             }
-            Self::X2(key) => Aegis128X2::new(key, &nonce(number)).encrypt_in_place(frame, &[]),
-            Self::X4(key) => Aegis128X4::new(key, &nonce(number)).encrypt_in_place(frame, &[]),
+            Self::X2(key) => rankcast_seal::aegis_128x2(key, &nonce(number), frame, sealed),
+            Self::X4(key) => rankcast_seal::aegis_128x4(key, &nonce(number), frame, sealed),
         }
     }
 
