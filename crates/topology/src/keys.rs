@@ -1,9 +1,14 @@
 //! Ed25519 keys and BLAKE3 hashes.
 
-use std::{cell::RefCell, fmt, sync::Arc};
+use std::{
+    cell::RefCell,
+    fmt,
+    sync::{Arc, LazyLock},
+};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use ed25519_dalek::{SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{SigningKey, Verifier, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 const RECENT_KEYS: usize = 32;
@@ -41,17 +46,23 @@ pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
     /// The one verification rule. It is strict, so every node judges a signature alike.
+    ///
+    /// It is the library's `verify_strict`, which finds R's point only to refuse one of small order. The check compares R with
+    /// a canonical encoding anyway, so those eight points can be told by their bytes, and that saves a seventh of the time.
     pub fn verifies(&self, digest: &Hash, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
-        self.point().is_some_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+        !SMALL_ORDER.contains(signature.r_bytes())
+            && self.point().is_some_and(|key| key.verify(&digest.0, &signature).is_ok())
     }
 
-    /// Finding a key's point is a seventh of a check, so each thread remembers a few.
+    /// Finding a key's point is a seventh of a check, so each thread remembers a few. One of small order has none.
     fn point(&self) -> Option<VerifyingKey> {
         thread_local!(static RECENT: RefCell<Vec<VerifyingKey>> = const { RefCell::new(Vec::new()) });
         RECENT.with_borrow_mut(|recent| {
             recent.iter().find(|key| *key.as_bytes() == self.0).copied().or_else(|| {
-                let key = VerifyingKey::from_bytes(&self.0).ok()?;
+                let key = VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())?;
                 recent.truncate(RECENT_KEYS - 1);
                 Some(*recent.insert_mut(0, key))
             })
@@ -136,6 +147,31 @@ mod tests {
         let signature = keys[1].sign(&digest);
         for (at, key) in keys.iter().enumerate().chain(keys.iter().enumerate().rev()) {
             assert_eq!(key.public().verifies(&digest, &signature), at == 1);
+        }
+    }
+
+    #[test]
+    fn what_only_a_lax_check_accepts_is_refused() {
+        use curve25519_dalek::Scalar;
+
+        let (key, digest, neutral) =
+            (SecretKey::from_seed(&[1; 32]), Hash([9; 32]), EIGHT_TORSION[0].compress().0);
+        let challenge = [neutral, key.public().0, digest.0];
+        let challenge = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA512, challenge.as_flattened());
+        let challenge = Scalar::from_bytes_mod_order_wide(challenge.as_ref().try_into().unwrap());
+        let base = curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.0;
+        // First R is of small order, and then the key is.
+        for (key, r, s) in [
+            (key.public(), neutral, challenge * key.0.key.to_scalar()),
+            (PublicKey(neutral), base, Scalar::ONE),
+        ] {
+            let (library, signature) = (
+                VerifyingKey::from_bytes(&key.0).unwrap(),
+                ed25519_dalek::Signature::from_components(r, s.to_bytes()),
+            );
+            assert!(library.verify(&digest.0, &signature).is_ok());
+            assert!(library.verify_strict(&digest.0, &signature).is_err());
+            assert!(!key.verifies(&digest, &Signature([r, s.to_bytes()])));
         }
     }
 
