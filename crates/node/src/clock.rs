@@ -1,7 +1,7 @@
 //! The machine's two clocks.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     sync::atomic::{AtomicI64, Ordering::Relaxed},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -19,10 +19,12 @@ const HEAD_START: Duration = Duration::from_millis(1 << 32);
 /// every other clock, by as much as 8%.
 pub fn now() -> Time {
     static SUSPENDED: AtomicI64 = AtomicI64::new(i64::MIN);
-    // A delay between the two readings makes this too low, so the highest yet is the best.
-    let suspended = nanos(ClockId::CLOCK_BOOTTIME) - nanos(ClockId::CLOCK_MONOTONIC);
-    if suspended > SUSPENDED.load(Relaxed) {
-        SUSPENDED.fetch_max(suspended, Relaxed);
+    thread_local!(static CHECKED: Cell<i64> = const { Cell::new(i64::MIN) });
+    // The coarse wall clock is far cheaper to read than the others, and has moved after any suspend.
+    let tick = nanos(ClockId::CLOCK_REALTIME_COARSE);
+    if CHECKED.replace(tick) != tick {
+        // A delay between the two readings makes this too low, so the highest yet is the best.
+        SUSPENDED.fetch_max(nanos(ClockId::CLOCK_BOOTTIME) - nanos(ClockId::CLOCK_MONOTONIC), Relaxed);
     }
     Time((SUSPENDED.load(Relaxed) + nanos(ClockId::CLOCK_MONOTONIC_RAW)) as u64 / 1_000) + HEAD_START
 }
