@@ -201,7 +201,7 @@ impl<'a> Pass<'a> {
                 && ask.is_none_or(|it| !it.is_standing() && !it.is_refused(self.now))
         };
         let mut candidates = Vec::from_iter((0..self.ways.len()).filter(is_free));
-        candidates.sort_by_key(|&way| {
+        candidates.sort_by_cached_key(|&way| {
             let Way { uplink, rank: (suspended, queue, distance), awaits, .. } = &self.ways[way];
             (
                 *suspended,
@@ -384,9 +384,10 @@ impl<'a> Pass<'a> {
         let mut wants = Vec::from_iter(self.lines.iter().flat_map(|line| &line.wants));
         wants.sort_by_key(|want| want.until);
         let lives = RangeMap::from_iter(wants.into_iter().map(|want| (want.seqs.clone(), want.until)));
+        let pushing = Vec::from_iter(self.lines.iter().map(|line| self.pushing(line)));
         let cursor = |way: usize| {
             let (mut holes, mut listed) = (Vec::<Want>::new(), RangeSet::new());
-            for want in self.holes_of(way) {
+            for want in self.holes_of(way, &pushing) {
                 for mut hole in Vec::from_iter(want.without(&listed)) {
                     hole.until =
                         lives.overlapping(&hole.seqs).map(|(_, &until)| until).fold(hole.until, Time::max);
@@ -406,9 +407,11 @@ impl<'a> Pass<'a> {
     }
 
     /// What a link is told of, in order: all for current readers, what is in its window, and the rest.
-    fn holes_of(&self, way: usize) -> Vec<Want> {
+    fn holes_of(&self, way: usize, pushing: &[Vec<usize>]) -> Vec<Want> {
         let (uplink, mut holes, mut rests) = (&self.ways[way].uplink, Vec::new(), Vec::new());
-        for line in self.lines.iter().filter(|line| uplink.is_way && line.owner != Owner::Link(uplink.link()))
+        let lines = self.lines.iter().zip(pushing);
+        for (line, pushing) in
+            lines.filter(|(line, _)| uplink.is_way && line.owner != Owner::Link(uplink.link()))
         {
             let mut rest = Vec::new();
             for want in &line.wants {
@@ -419,7 +422,7 @@ impl<'a> Pass<'a> {
                         .map(|(seqs, _)| want.of(seqs)),
                 );
                 if want.class == Class::Ahead {
-                    rest.extend(self.ahead(want, line.owner, way));
+                    rest.extend(self.ahead(want, pushing, way));
                 } else if line.rest == Some(way) {
                     let seqs = overlap(&want.seqs, &(self.known.gone..Seq::MAX));
                     let unasked = Some(&seqs)
@@ -440,9 +443,13 @@ impl<'a> Pass<'a> {
         holes
     }
 
-    /// What falls to `way` of batches that may not exist yet. They go to the best link, or to all that holes spill over.
-    fn ahead(&self, want: &Want, owner: Owner, way: usize) -> Vec<Want> {
-        let candidates = self.candidates(Seq::MAX, owner);
+    /// The links that are to push a line's batches that may not exist yet: the best, or all that holes spill over.
+    fn pushing(&self, line: &Line) -> Vec<usize> {
+        if self.routes.mesh.format < Format::Seven || line.wants.iter().all(|want| want.class != Class::Ahead)
+        {
+            return Vec::new();
+        }
+        let candidates = self.candidates(Seq::MAX, line.owner);
         let is_used = |&way: &usize| {
             let uplink = &self.ways[way].uplink;
             way == candidates[0]
@@ -450,13 +457,17 @@ impl<'a> Pass<'a> {
                     && self.keeps_up(way, candidates[0])
                     && uplink.has_answered(ASK_LIFE, self.now)
         };
-        let used = Vec::from_iter(candidates.iter().copied().filter(is_used));
-        let stripes =
-            stripes(want.seqs.clone(), if used.len() > 1 { self.routes.flight() } else { Seq::MAX })
-                .take(MAX_HOLES / 8);
-        let own = stripes.filter(|it| {
-            self.routes.mesh.format >= Format::Seven && self.stripe_owner(it.start, &used) == Some(way)
-        });
+        candidates.iter().copied().filter(is_used).collect()
+    }
+
+    /// What falls to `way` of such batches.
+    fn ahead(&self, want: &Want, pushing: &[usize], way: usize) -> Vec<Want> {
+        if !pushing.contains(&way) {
+            return Vec::new();
+        }
+        let width = if pushing.len() > 1 { self.routes.flight() } else { Seq::MAX };
+        let stripes = stripes(want.seqs.clone(), width).take(MAX_HOLES / 8);
+        let own = stripes.filter(|it| self.stripe_owner(it.start, pushing) == Some(way));
         own.map(|seqs| want.of(seqs)).collect()
     }
 }
