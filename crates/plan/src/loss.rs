@@ -9,6 +9,8 @@ const SHORT: f64 = 1e-5;
 const LEAST_PERMILLE: u16 = 1;
 /// Packets are random, so even those that all arrive may lack a rank or two.
 const LEAST_SPARES: usize = 2;
+/// More shards than this are never cheaper than fewer and longer ones by much.
+const MOST_SHORT_SHARDS: usize = 16;
 /// Frames are numbered by a byte.
 const MOST_FRAMES: usize = u8::MAX as usize;
 
@@ -52,6 +54,19 @@ impl Loss {
     /// The fewest extra frames with which `frames` get through all but once in 10^5. Where that would
     /// take more than 255 in all, it is what brings them to 255.
     pub fn spares(self, frames: usize) -> usize {
+        self.parity(frames).max(LEAST_SPARES.min(MOST_FRAMES.saturating_sub(frames)))
+    }
+
+    /// How many shards to cut `len` bytes into, so that they and their [parity](Self::parity) take the least of a link. Each
+    /// holds `most` bytes at most, and has so many of `heads`.
+    pub fn cheapest_shards(self, len: usize, most: usize, heads: usize) -> usize {
+        let fewest = len.div_ceil(most).max(1);
+        let bytes = |&shards: &usize| (shards + self.parity(shards)) * (len.div_ceil(shards) + heads);
+        (fewest..=fewest.max(MOST_SHORT_SHARDS)).min_by_key(bytes).unwrap_or(fewest)
+    }
+
+    /// As [`Self::spares`], for the shards of an erasure code. Those never lack a rank, so one more may be enough.
+    pub fn parity(self, frames: usize) -> usize {
         // Gilbert's channel: after a frame that arrived, a run of losses starts with chance `start`,
         // and goes on with chance `stay`.
         let share = f64::from(self.permille.clamp(LEAST_PERMILLE, 999)) / 1000.0;
@@ -63,7 +78,7 @@ impl Loss {
         let (a, c, wanted) = (1.0 - start, start - stay, frames as f64);
         let (mut before, mut exactly) = (0.0, power(a, frames));
         let (mut enough, mut spares) = (exactly, 0);
-        while (1.0 - enough > SHORT || spares < LEAST_SPARES) && frames + spares < MOST_FRAMES {
+        while 1.0 - enough > SHORT && frames + spares < MOST_FRAMES {
             let s = spares as f64;
             let next =
                 (wanted * (c + stay * a) - (c - a * stay) * s) * exactly + c * stay * (s - 1.0) * before;

@@ -34,6 +34,8 @@ const COPY_GAP: f64 = 0.25;
 const UPKEEP: f64 = 1_500.0;
 /// What a batch's addressees and counts add to a header.
 const ADDRESS: usize = 40;
+/// What a parent adds to the extracts that it signs.
+const SIGNATURE: usize = 80;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
 /// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
@@ -234,7 +236,12 @@ impl Tariff {
         let path = if self.generations < self.flight { LEAF * (self.flight.ilog2() as usize + 1) } else { 0 };
         let coded = self.code.packet_len(own.batch_bytes as usize + path) - self.n;
         let batch = own.batch_bytes as usize + path + (1 + 2 * usize::from(self.code.t)) * coded;
-        let parcel = inline(self.evidence(0, 1) + self.generations * ADDRESS + batch, carriage);
+        let (len, heads) = (
+            self.evidence(0, 0) + SIGNATURE + self.generations * ADDRESS + batch,
+            SHARD_HEAD + carriage.envelope,
+        );
+        let shards = carriage.loss.cheapest_shards(len, carriage.max_frame - SHARD_HEAD, heads);
+        let parcel = (shards + carriage.loss.parity(shards)) * (len.div_ceil(shards) + heads);
         f64::from(own.rate) * (parcel + 2 * HEADER.0) as f64 + UPKEEP
     }
 

@@ -50,7 +50,7 @@ impl Children {
             let is_own = |feed: &Feed| plan.stage(feed.parent).is_some_and(|stage| stage.node == node);
             let is_coded = plan.sink(child)?.feeds.iter().all(is_own);
             children.by_badge.entry(mesh.badge(child)?).or_default().push(children.all.len());
-            children.all.push(Child { link: id, framing: Framing::new(link, feed), is_coded });
+            children.all.push(Child { link: id, framing: Framing::with_parity(link, feed.loss), is_coded });
             Some(())
         };
         feeds.retain(|feed| add(feed).is_none());

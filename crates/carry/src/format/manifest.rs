@@ -47,8 +47,9 @@ impl Part {
 /// and each needs a datagram.
 pub fn cheapest_frame(len: usize, framing: Framing) -> usize {
     const HEADS: usize = FRAME_HEAD_BYTES + SHARD_HEAD_BYTES;
-    let fewest = len.div_ceil(usize::from(framing.max_frame()) - HEADS);
-    HEADS + len.div_ceil((USUAL_PARITY * len / (HEADS + ENVELOPE_BYTES)).isqrt().max(fewest))
+    let (most, heads) = (usize::from(framing.max_frame()) - HEADS, HEADS + ENVELOPE_BYTES);
+    let usual = || (USUAL_PARITY * len / heads).isqrt().max(len.div_ceil(most));
+    HEADS + len.div_ceil(framing.lean().map_or_else(usual, |loss| loss.cheapest_shards(len, most, heads)))
 }
 
 /// The manifest's frames, which are as long as `frame_len` says for its length. The first starts with the label.

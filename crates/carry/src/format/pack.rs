@@ -24,17 +24,28 @@ pub struct Framing {
     max_frame: u16,
     /// What parity is for. Top-ups leave nothing.
     loss: Option<Loss>,
+    /// Whether it has no more parity than that loss calls for.
+    is_lean: bool,
 }
 
 impl Framing {
     /// The framing of a feed over its link.
     pub fn new(link: &Link, feed: &Feed) -> Self {
-        Self { max_frame: link.max_frame() as u16, loss: (!feed.has_top_ups()).then_some(feed.loss) }
+        Self {
+            max_frame: link.max_frame() as u16,
+            loss: (!feed.has_top_ups()).then_some(feed.loss),
+            is_lean: false,
+        }
     }
 
-    /// The framing of a feed that has no top-ups.
+    /// The framing of [extracts](crate::ExtractParcel), on whose lines every byte counts.
     pub fn with_parity(link: &Link, loss: Loss) -> Self {
-        Self { max_frame: link.max_frame() as u16, loss: Some(loss) }
+        Self { max_frame: link.max_frame() as u16, loss: Some(loss), is_lean: true }
+    }
+
+    /// The loss that parity is for, if it is to have no more than that calls for.
+    pub(super) fn lean(self) -> Option<Loss> {
+        self.loss.filter(|_| self.is_lean)
     }
 
     /// The longest frame.
@@ -44,7 +55,8 @@ impl Framing {
 
     /// How many chunks of parity go with so many of data.
     pub(super) fn spares(self, chunks: usize) -> usize {
-        self.loss.map_or(0, |loss| loss.spares(chunks).min(MAX_CHUNKS - chunks))
+        let spares = |loss: Loss| if self.is_lean { loss.parity(chunks) } else { loss.spares(chunks) };
+        self.loss.map_or(0, |loss| spares(loss).min(MAX_CHUNKS - chunks))
     }
 
     /// Parity for chunks that lie back to back in `data`.
