@@ -12,6 +12,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [bursts](bursts.md): A burst of loss is covered by sending the same frames again. Spares need no longer be sized for runs of losses.
 - [cut-through](cut-through.md): A relay sends parts of a flight ahead of its statement. Long paths can have larger flights. The aim of 12,000 a second was still missed.
 - [small-batches](small-batches.md): Small batches share generations. Alone, a command of 100 B had taken 14,800 B on its last link.
+- [extracts](extracts.md): What a parent sends a receiver that takes only its own, and how the plan sizes its lines.
 - [signed-copies](signed-copies.md): Small flights cost what they weigh. Two T1 lines had been unable to carry 200 commands a second.
 - [flight-size](flight-size.md): How large a flight is, against how long its batches wait. It set the first gap between flights, of 3 ms.
 - [lingering](lingering.md): A flight stays open for the time that the plan leaves. Batches share signatures and syncs, and a quiet stream never waits.

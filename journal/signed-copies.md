@@ -56,12 +56,34 @@ A feed with no spare packet is a feed of copies. Its parent decodes each generat
 | the honest relay is dead for 8 s, and the liar goes on | 248 | 2,484 |
 | one batch in a thousand has 44,000 B | 795 | 12 |
 
-In the last but one, false copies are made up for by coded repairs, as one T1 line cannot carry the coded feed. In the last, each large batch takes its lines for a third of a second, and the commands behind it wait at the source.
+In the last but one, false copies are made up for by coded repairs, as one T1 line cannot carry the coded feed. The last has [since been mended](#a-large-batch-among-commands).
 
 **What failed first.** No copy was sent at all. A relay mixes a clean feed before it has checked it, and then keeps no packet to decode. A stage that sends copies now keeps them.
+
+## A large batch among commands
+
+A T1 line needs 0.23 s for 44,000 B, and 0.28 s with heads and parity. Delivery is in order, so the command behind such a batch can be no quicker. It took 0.78 s.
+
+I first blamed the link, as each large batch showed as repaired. That was a fault, but it cost no time. These are p99.9 in ms, simulated, and then the batches repaired:
+
+| | seed 1 | 3 | 4 | 5 | 6 | repaired |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 774 | 779 | 1,625 | 888 | 946 | 11 to 15 |
+| admission charges what the line takes | 320 | 508 | 1,626 | 621 | 598 | 11 to 12 |
+| and a copy that is crossing is not asked for | 319 | 508 | 1,626 | 621 | 598 | 0 |
+| and the trunks declare their capacity | 319 | 296 | 570 | 463 | 598 | 0 |
+
+- **Admission** took each byte for two, which is right for coded packets. A large copy takes 1.3. It also charged each command its share of a flight's overhead, though commands that have queued leave in one flight. That overhead now goes by the time since the last batch.
+- **The loss detector** saw no batch for 100 ms, took the feed for silent, and asked for what was on its way. Shards of a long copy now count as a feed that moves. A relay can gain 2 s by sending such shards in vain, which it could already do by dribbling batches.
+- **The rest is not the line.** A batch of 44,000 B is 1.5 s of this stream's declared bytes, and a stream may run 2 s ahead. So the second of two close ones is pushed back, unless all links declare their capacity. Then two that come together take two crossings, or about 0.6 s.
+
+Sending half of a large batch down each line would halve that, and give up the rule that a liar costs no round trip. It was not built.
+
+## On real processes
+
+`rankcast lab run scenarios/commands-over-t1-lines.toml` ran its ten nodes on two cores of a host that was fully loaded. On seeds 1 to 3 the p99.9 was 46, 49 and 43 ms, nothing was repaired, and the liar was named 10 ms after its first lie. With no liar and one relay dead for 5 s, the one run had 71 ms, and no repair either.
 
 ## What is left
 
 - A copy is still 5.5 times its batches on each line. The header is 260 B of it, and parity for one loss in 100,000 is a third, though the other line covers most losses.
-- `rankcast plan` does not say which links carry copies.
 - Streams divide a shared line by their coded prices. That is fair among streams of commands, and gives such a stream too much beside one of full batches.
