@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Node, NodeId, Resources, Role, Stream, Topology};
+use rankcast_topology::{Node, NodeId, OwnRate, Resources, Role, Stream, Topology};
 
 use crate::{
     Feed, Loss, Plan,
@@ -130,7 +130,14 @@ impl Work {
     /// For each stream that a node carries. All its links count as the `lossiest`.
     fn of_each(topology: &Topology, node: NodeId, lossiest: &Carriage) -> impl Iterator<Item = Self> {
         let carried = topology.streams.iter().filter(move |&(&id, _)| topology.carries(node, id));
-        carried.map(move |(_, stream)| Self::new(topology, topology.nodes[&node].role, stream, lossiest))
+        carried.map(move |(_, stream)| {
+            let own = topology.addressed_only(node).map(|OwnRate { rate, batch_bytes }| Stream {
+                rate,
+                batch_bytes,
+                ..stream.clone()
+            });
+            Self::new(topology, topology.nodes[&node].role, own.as_ref().unwrap_or(stream), lossiest)
+        })
     }
 
     /// For each stream that a node carries, in the order of their ids.
@@ -169,7 +176,8 @@ impl Machine {
             let Some(link) = lossiest.get(&id) else { return Self::default() };
             let loss = Loss::independent(link.loss);
             let streams = Vec::from_iter(topology.streams.keys().filter(|&&it| topology.carries(id, it)));
-            let works = alike.entry((node.role, loss, link.mtu, streams)).or_insert_with(|| {
+            let own = topology.addressed_only(id).map(<(u32, u32)>::from);
+            let works = alike.entry((node.role, own, loss, link.mtu, streams)).or_insert_with(|| {
                 Vec::from_iter(Work::of_each(topology, id, &Carriage::new(link, loss, 1)))
             });
             Self::new(topology, id, works)
@@ -230,7 +238,13 @@ impl Plan {
                 .chain(self.sinks.iter().map(|it| it.node))
                 .map(|it| (it, 0.0)),
         );
-        for Feed { parent, flow, .. } in self.feeds().filter(|feed| feed.link.is_some()) {
+        // Decoding for all its children that take only what is addressed to them costs a node about what one other child does.
+        let addressed = self.sinks.iter().filter(|sink| topology.addressed_only(sink.node).is_some());
+        let decoding =
+            BTreeMap::from_iter(addressed.flat_map(|sink| &sink.feeds).map(|feed| (feed.parent, feed)));
+        for Feed { parent, flow, .. } in
+            self.full_feeds(topology).chain(decoding.into_values()).filter(|feed| feed.link.is_some())
+        {
             let parent = self.stages.get(usize::from(*parent))?.node;
             *children.get_mut(&parent)? += f64::from(*flow) / topology.code.n() as f64;
         }

@@ -113,7 +113,8 @@ impl<'a> Spreading<'a> {
     }
 
     fn count(&self, node: Vertex, more: usize) -> f64 {
-        (self.children[node].iter().filter(|&&child| self.is_needed(child)).count() + more) as f64
+        let is_fed = |&&child: &&Vertex| self.is_needed(child) && !self.ground.is_addressed_only(child);
+        (self.children[node].iter().filter(is_fed).count() + more) as f64
     }
 
     /// Whether a node is a receiver, or leads to one.

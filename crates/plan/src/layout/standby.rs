@@ -86,7 +86,8 @@ impl Standbys<'_> {
     /// Has detours to relays avoid a parent that has no room for one more child, beside the receivers that may turn to it.
     fn avoid_full_nodes(&self, ways: &mut [(Use, Length)]) {
         let graph = self.ground.graph;
-        let is_used = |way: WayId| matches!(ways[way].0, Use::Whole | Use::Part);
+        let is_used =
+            |way: WayId| matches!(ways[way].0, Use::Whole | Use::Part) && graph.ways[way].line.is_none();
         let feeds =
             Vec::from_iter(graph.inbound.iter().map(|ways| ways.iter().copied().find(|&way| is_used(way))));
         let is_full = |&node: &Vertex| {

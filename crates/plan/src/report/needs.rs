@@ -79,10 +79,16 @@ pub(super) fn of_rotas(topology: &Topology, graph: &Graph, rotas: &[Rota]) -> Ve
         let (taken, sent) = (bytes(&graph.inbound[at]), bytes(&graph.outbound[planned]));
         let feeds = |bytes: f64| bytes / machine.work.feed_bytes.max(1.0);
         // Some receivers take far less than the coded feed.
-        let part = if role == Role::Receiver { feeds(taken).min(1.0) } else { 1.0 };
+        let part = if role == Role::Receiver && topology.addressed_only(node).is_none() {
+            feeds(taken).min(1.0)
+        } else {
+            1.0
+        };
+        // Decoding for children that take only what is addressed to them costs about what one other child does.
+        let decoding = f64::from(graph.outbound[planned].iter().any(|&way| graph.ways[way].line.is_some()));
         let demand = |sent: f64| {
             let (cores, bytes) =
-                (part * machine.cores(feeds(sent)), taken.max(sent + machine.work.log_bytes));
+                (part * machine.cores(feeds(sent) + decoding), taken.max(sent + machine.work.log_bytes));
             Demand { cores, gbit: bytes * 8e-9, share: machine.share(cores, bytes) }
         };
         let deaths = woken.get(&graph.nodes[planned]).into_iter().flatten();

@@ -63,3 +63,16 @@ fn a_metered_or_too_narrow_line_is_used_only_when_no_other_works() {
     assert_eq!(["", "c", "ac"].map(|down| parents(&mesh, &with_lines_down(&mesh, down))), ["c", "a", "b"]);
     assert!(Report::new(&mesh).to_string().contains("too narrow for their receiver's own batches"));
 }
+
+#[test]
+fn hundreds_of_them_fill_neither_their_relays_nor_their_own_small_machines() {
+    let mut sample = (0..200).fold(three_lines(), |it, nth| it.receiver(&format!("x{nth}"), &["a", "b"]));
+    for node in &mut sample.draft.nodes {
+        node.addressed_only = node.name.starts_with('x');
+        node.cores = Some(if node.addressed_only { 1 } else { 8 });
+    }
+    let mesh = sample.mesh();
+    let planning = plan_stream(&mesh, StreamId(0), &Conditions::default());
+    let fullest = Room::of(&planning.plans, &mesh).fullest_node.unwrap();
+    assert!(fullest < 0.2, "{fullest}");
+}
