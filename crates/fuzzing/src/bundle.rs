@@ -3,10 +3,10 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use rankcast_topology::{NodeId, Sample, StreamId, StreamKeys, Verified};
+use rankcast_topology::{Badge, NodeId, Role, Sample, StreamId, StreamKeys, Verified};
 use rankcast_wire::{
-    Addressees, Attestation, Batch, Flight, FlightHeader, Generation, Hashed, Packer, Time, api::Publish,
-    batch_hash,
+    Addressees, Attestation, Batch, Flight, FlightHeader, Generation, Hashed, OwnCounter, OwnCounts, Packer,
+    Seat, Time, api::Publish, batch_hash, decode, encode,
 };
 
 const BATCHES: u8 = 7;
@@ -19,6 +19,16 @@ static KEYS: LazyLock<StreamKeys> = LazyLock::new(|| {
 
 static MESH: LazyLock<rankcast_topology::Mesh> =
     LazyLock::new(|| Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh());
+
+static TAKERS: LazyLock<rankcast_topology::Mesh> = LazyLock::new(|| {
+    let add = |sample: Sample, nth| sample.receiver(&format!("x{nth}"), &["r"]);
+    let mut sample = (0..20).fold(Sample::new().stream("s", &["r"]), add);
+    sample.draft.nodes.iter_mut().for_each(|node| node.addressed_only = node.role == Role::Receiver);
+    sample.mesh()
+});
+
+static SEATS: LazyLock<Vec<(NodeId, Badge, Seat)>> =
+    LazyLock::new(|| Seat::all(&TAKERS, StreamId(0)).collect());
 
 /// Every third batch is sealed.
 static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
@@ -62,18 +72,39 @@ fn opened() -> impl Iterator<Item = Batch> {
     FLIGHT.batches().map(|batch| batch.opened(&KEYS).expect("it was sealed under these"))
 }
 
-pub fn seeds() -> Vec<Vec<u8>> {
-    let attestations = opened().map(|batch| batch.attestation().to_vec());
-    attestations.flat_map(|attestation| [attestation, FLIGHT.payloads()[0].to_vec()]).collect()
+/// A writer's counts for all, and for those with news.
+fn counts() -> Vec<Vec<u8>> {
+    let mut counter = OwnCounter::new(&TAKERS, StreamId(0)).expect("it has such receivers");
+    let to = |(id, ..): &(NodeId, _, _)| Addressees::named(&[], &[*id], &TAKERS);
+    let addressed = SEATS.iter().step_by(2).chain(&SEATS[..5]).filter_map(to);
+    counter.add(1..16, Default::default(), addressed);
+    [None, Some(1)]
+        .into_iter()
+        .filter_map(|since| Some(encode(&counter.counts(since, 16)?).to_vec()))
+        .collect()
 }
 
-/// As an attestation, the bytes may vouch only for what was sent. As a signed bundle, they give all its batches or none.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let attestations = opened().map(|batch| batch.attestation().to_vec());
+    let excerpts = FLIGHT.generations().flat_map(|it| it.seqs().filter_map(move |seq| it.excerpt(seq)));
+    let others = excerpts.map(|excerpt| encode(&excerpt).to_vec()).chain(counts());
+    attestations.flat_map(|attestation| [attestation, FLIGHT.payloads()[0].to_vec()]).chain(others).collect()
+}
+
+/// As an attestation or an excerpt, the bytes may vouch only for what was sent. As a signed bundle, they give all its batches
+/// or none. As a writer's counts, they may say anything.
 pub fn run(data: &[u8]) {
     for (attestation, batch) in Attestation::read(data).iter().cycle().zip(opened()) {
         let vouched = attestation.vouches_for(FLIGHT.header(), batch.payload());
         assert!(vouched.iter().all(|(seq, info)| (*seq, info) == (batch.seq(), batch.info())));
         _ = attestation.header.peek().map(|header| header.seqs());
     }
+    if let Some(excerpt) = decode(data).and_then(|it| Generation::verify_excerpt(FLIGHT.header(), it)) {
+        let facts = |batch: Batch| (batch.info().clone(), batch.payload().clone());
+        let sent = FLIGHT.batches().filter(|batch| batch.seq() == excerpt.seq());
+        assert!(excerpt.clone().batches().map(facts).eq(sent.map(facts)));
+    }
+    decode::<OwnCounts>(data).inspect(|counts| SEATS.iter().for_each(|&(.., seat)| _ = counts.of(seat)));
     let mut header = FlightHeader::clone(FLIGHT.header());
     (header.generations[0].len, header.generations[0].hash) = (data.len() as u32, batch_hash(data));
     let header = Verified::sign(header, &Sample::key("s"));

@@ -42,6 +42,15 @@ pub fn sample() -> Sample {
     sample
 }
 
+/// The same with `x` and the hostile receiver `addressed_only`. So is `w`, which has one uplink and gets coded extracts.
+pub fn addressed() -> Sample {
+    let mut sample = sample().receiver("w", &["e"]);
+    for node in sample.draft.nodes.iter_mut().filter(|it| ["w", "x", HOSTILE_RECEIVER].contains(&&*it.name)) {
+        node.addressed_only = true;
+    }
+    sample
+}
+
 /// Three paths that are so narrow that the source's flights take turns among several plans.
 fn narrow() -> Sample {
     let relays = ["a", "b", "c"];
@@ -139,7 +148,9 @@ pub struct Siege {
     /// All but namings.
     pub events: Vec<Event>,
     hostility: Arc<Mutex<Hostility>>,
-    sizes: Vec<usize>,
+    /// Each batch's size, and its addressee unless it is for everyone.
+    sent: Vec<(usize, Option<NodeId>)>,
+    /// The last number that each receiver has delivered.
     delivered: BTreeMap<NodeId, usize>,
 }
 
@@ -181,7 +192,7 @@ impl Siege {
                 delivered.insert(id, 0);
             }
         }
-        Self { world, mesh, events: Vec::new(), hostility, sizes: Vec::new(), delivered }
+        Self { world, mesh, events: Vec::new(), hostility, sent: Vec::new(), delivered }
     }
 
     pub fn node(&self, name: &str) -> NodeId {
@@ -189,9 +200,13 @@ impl Siege {
     }
 
     pub fn publish(&mut self, size: usize) {
-        self.sizes.push(size);
-        let request = self.sizes.len() as u64;
-        let payload = payload(self.sizes.len(), size);
+        self.publish_to(None, size);
+    }
+
+    pub fn publish_to(&mut self, to: Option<&str>, size: usize) {
+        self.sent.push((size, to.map(|name| self.node(name))));
+        let request = self.sent.len() as u64;
+        let payload = payload(self.sent.len(), size);
         let publish = Publish {
             publisher: "p".into(),
             request,
@@ -200,7 +215,7 @@ impl Siege {
             epoch: None,
             made: None,
             valid_for_ms: None,
-            to: Default::default(),
+            to: to.into_iter().map(String::from).collect(),
             payload,
         };
         self.world.request(self.node("s"), STREAM, Request::Publish { ticket: request, publish });
@@ -218,6 +233,12 @@ impl Siege {
         }
     }
 
+    /// The first batch for a receiver that it has not delivered.
+    fn next_for(&self, node: NodeId) -> Option<usize> {
+        (self.delivered[&node] + 1..=self.sent.len())
+            .find(|seq| self.sent[seq - 1].1.is_none_or(|to| to == node))
+    }
+
     pub fn wait(&mut self, millis: u64) {
         let limit = self.world.now() + Duration::from_millis(millis);
         while let Some(happening) = self.world.run_until(limit) {
@@ -227,9 +248,12 @@ impl Siege {
                 }
                 Happening::Reply(node, reply) => {
                     if let Answer::Delivery(Delivery::Batch { batch, .. }) = reply.answer {
-                        let count = self.delivered.entry(node).or_default();
-                        *count += 1;
-                        assert_eq!(*batch.payload(), payload(*count, self.sizes[*count - 1]));
+                        let seq = self.next_for(node).expect("a receiver has delivered a batch too many");
+                        assert_eq!(
+                            (batch.seq(), batch.payload()),
+                            (seq as u64, &payload(seq, self.sent[seq - 1].0))
+                        );
+                        self.delivered.insert(node, seq);
                     }
                 }
                 Happening::Event(_, event) => self.events.push(event),
@@ -252,6 +276,18 @@ pub fn run(seed: u64) {
     sample.draft.quarantine = rng.random_bool(0.3);
     sample.draft.plan = if rng.random() { PlanKind::Lean } else { sample.draft.plan };
     besiege(&sample, ["a", "b", "c", "d", "e"][seed as usize % 5], seed, rng);
+}
+
+/// The same, where most batches are addressed, and three receivers take only their own.
+///
+/// # Panics
+/// As [`run`] does. The receiver with one uplink may stall behind a hostile one, but must skip nothing.
+pub fn run_addressed(seed: u64) {
+    let mut sample = addressed();
+    sample.draft.quarantine = seed.is_multiple_of(3);
+    let relay = ["c", "e", "a", "d"][seed as usize % 4];
+    let siege = besiege(&sample, relay, seed, ChaCha8Rng::seed_from_u64(seed));
+    assert!(relay == "e" || siege.next_for(siege.node("w")).is_none());
 }
 
 /// The same, under a rota of plans.
@@ -318,12 +354,23 @@ fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng)
     siege.wait(1500);
     siege.degrade(relay, Conditions { corruption: rng.random_range(0.0..0.03), ..Conditions::default() });
     for _ in 0..60 {
-        siege.publish([1, 300, 3000, 48_000][rng.random_range(0..4)]);
+        if siege.mesh.extensions.addressed_only.is_empty() {
+            siege.publish([1, 300, 3000, 48_000][rng.random_range(0..4)]);
+        } else {
+            for _ in 0..rng.random_range(1..6) {
+                let to =
+                    [None, Some("w"), Some("x"), Some("x"), Some("y"), Some("y"), Some(HOSTILE_RECEIVER)];
+                siege.publish_to(
+                    to[rng.random_range(0..7)],
+                    [1, 300, 300, 3000, 20_000][rng.random_range(0..5)],
+                );
+            }
+        }
         siege.wait([0, 1, 50, 100][rng.random_range(0..4)]);
     }
     siege.wait(10_000);
     for name in ["x", "y"] {
-        assert_eq!(siege.delivered[&siege.node(name)], siege.sizes.len(), "batches at {name}");
+        assert_eq!(siege.next_for(siege.node(name)), None, "the first batch that {name} lacks");
     }
     siege.world.request(siege.node("m"), Lane::Mesh, Request::Status { ticket: 0 });
     siege

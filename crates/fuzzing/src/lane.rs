@@ -10,10 +10,11 @@ use rankcast_topology::{LinkId, NodeId, Sample, SecretKey, StreamId, Verified};
 use rankcast_wire::{Action, MAX_MESSAGE_BYTES, Topic, api::Request, decode, encode};
 
 use crate::{
+    hostile::STREAM,
     layers::{Forger, LAYERS},
     parts,
     pieces::cargo,
-    recording::{RECORDING, Tape},
+    recording::{ADDRESSED, RECORDING, Recording, Tape},
 };
 
 /// How much more of the tape is played, for a change to take effect.
@@ -21,6 +22,7 @@ const INPUTS_AFTER: usize = 30;
 
 /// Where on a tape a neighbour with this key sends something.
 struct Place {
+    recording: &'static Recording,
     tape: &'static Tape,
     at: usize,
     input: Input,
@@ -30,8 +32,17 @@ struct Place {
 /// Places for each kind of thing that each lane hears from each role: the first, and the longest, since what follows
 /// a message is often absent at first.
 static PLACES: LazyLock<Vec<Place>> = LazyLock::new(|| {
+    let is_on_the_way = |place: &Place| {
+        let Tape { me, lane, .. } = place.tape;
+        let is_other = matches!(place.input, Input::Message { topic, .. } if ![Topic::Head, Topic::Repair].contains(&topic));
+        *lane == STREAM && ["s", "s-k1", "e", "w", "x"].contains(&&*me.mesh.node_name(me.node)) && !is_other
+    };
+    places(&RECORDING).chain(places(&ADDRESSED).filter(is_on_the_way)).collect()
+});
+
+fn places(recording: &'static Recording) -> impl Iterator<Item = Place> {
     let mut kinds = BTreeMap::<_, Vec<Place>>::new();
-    for tape in &RECORDING.tapes {
+    for tape in &recording.tapes {
         for (at, (.., heard)) in tape.inputs.iter().enumerate() {
             let Some((link, _)) = kind(heard) else { continue };
             let far = tape.me.mesh.neighbour(tape.me.node, link).expect("it came by this link");
@@ -42,13 +53,13 @@ static PLACES: LazyLock<Vec<Place>> = LazyLock::new(|| {
                     .or_default();
                 if places.last().is_none_or(|longest| len(&longest.input) < len(&input)) {
                     places.truncate(1);
-                    places.push(Place { tape, at, input, key: Sample::key(&sender) });
+                    places.push(Place { recording, tape, at, input, key: Sample::key(&sender) });
                 }
             }
         }
     }
-    kinds.into_values().flatten().collect()
-});
+    kinds.into_values().flatten()
+}
 
 fn len(input: &Input) -> usize {
     if let Input::Message { bytes, .. } = input { bytes.len() } else { 0 }
@@ -110,15 +121,15 @@ fn kind(input: &Input) -> Option<(LinkId, String)> {
     }
 }
 
-fn forger(key: &SecretKey) -> Forger<'_> {
-    Forger { key, mesh: &RECORDING.mesh, plans: &RECORDING.plans }
+fn forger<'a>(key: &'a SecretKey, recording: &'a Recording) -> Forger<'a> {
+    Forger { key, mesh: &recording.mesh, plans: &recording.plans }
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
-    for (place, Place { input, key, .. }) in (0_u16..).zip(&*PLACES) {
+    for (place, Place { recording, input, key, .. }) in (0_u16..).zip(&*PLACES) {
         for (number, layer) in (0..).zip(LAYERS) {
-            forger(key).rewrite(input, layer, &mut |bytes| {
+            forger(key, recording).rewrite(input, layer, &mut |bytes| {
                 let forms = [bytes.to_vec()].into_iter().chain(parts::spoiled(bytes));
                 seeds.extend(forms.map(|form| [&place.to_le_bytes()[..], &[number], &form].concat()));
                 bytes.to_vec()
@@ -135,9 +146,10 @@ pub fn run(data: &[u8]) {
 /// Returns all that the lane put out, if the input could be sent.
 fn play(data: &[u8]) -> Option<Output> {
     let &[low, high, layer, ref bytes @ ..] = data else { return None };
-    let Place { tape, at, input, key } = &PLACES[usize::from(u16::from_le_bytes([low, high])) % PLACES.len()];
+    let Place { recording, tape, at, input, key } =
+        &PLACES[usize::from(u16::from_le_bytes([low, high])) % PLACES.len()];
     let (layer, (now, wall, _)) = (LAYERS[usize::from(layer) % LAYERS.len()], &tape.inputs[*at]);
-    let forged = forger(key).rewrite(input, layer, &mut |_| bytes.to_vec())?;
+    let forged = forger(key, recording).rewrite(input, layer, &mut |_| bytes.to_vec())?;
 
     // The recorded disk answered requests that the lane may no longer make.
     let after = tape.inputs[*at..].iter().filter(|(.., input)| !matches!(input, Input::Disk(_)));
@@ -181,7 +193,7 @@ mod tests {
     #[test]
     fn the_seeds_hold_every_topic_and_every_layer() {
         let kinds: BTreeSet<_> = PLACES.iter().filter_map(|place| Some(kind(&place.input)?.1)).collect();
-        let frames = ["Parcel in", "Repair in", "Entry in", "Answer in", "Rest in"];
+        let frames = ["Parcel in", "Repair in", "Entry in", "Answer in", "Rest in", "Extracts in"];
         let messages = ["Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair Some"];
         // A claim, a promise, a monitor's call, an excuse, a heartbeat that is passed up, and lost requests.
         let newer = [
@@ -191,6 +203,9 @@ mod tests {
             "Gossip Some(7)",
             "Head Some(6)",
             "Repair Some(3)",
+            // A question, and a denial.
+            "Head Some(11)",
+            "Head Some(12)",
         ];
         for topic in frames.into_iter().chain(messages).chain(newer) {
             assert!(kinds.iter().any(|kind| kind.contains(topic)), "no {topic} in {kinds:?}");

@@ -1,9 +1,9 @@
 //! Takes what a node sends apart, and puts it together with other contents under that node's key.
 
 use bytes::Bytes;
-use rankcast_carry::{Framing, Label, Parcel};
-use rankcast_evidence::{Statement, craft::Rewrite};
-use rankcast_plan::Plan;
+use rankcast_carry::{ExtractParcel, Framing, Label, Parcel};
+use rankcast_evidence::{SignedExtracts, Statement, craft::Rewrite};
+use rankcast_plan::{Loss, Plan};
 use rankcast_protocol::{Input, MeshMessage, PlanMessage};
 use rankcast_topology::{LinkId, Mesh, SecretKey, Signable, Signed, Verified};
 use rankcast_wire::{Topic, decode, encode};
@@ -70,6 +70,9 @@ impl Forger<'_> {
                 let mut frames = match layer {
                     Layer::Pieces => pieces::rewrite(frames, max_frame, change)?,
                     Layer::Whole => decode(&change(&encode(frames)))?,
+                    _ if let Some(parcel) = ExtractParcel::parse(frames) => {
+                        self.extracts(link, parcel, layer, change)?
+                    }
                     _ => self.parcel(link, Parcel::parse(frames)?, layer, change)?,
                 };
                 frames.retain(|frame| frame.len() <= max_frame);
@@ -122,6 +125,28 @@ impl Forger<'_> {
         }
         parcel.packets.retain(|packet| parcel.label.packets.contains(&packet.index));
         Some(parcel.frames(Framing::new(&self.mesh.links[&link], feed)))
+    }
+
+    fn extracts(
+        &self,
+        link: LinkId,
+        mut parcel: ExtractParcel,
+        layer: Layer,
+        change: Change,
+    ) -> Option<Vec<Bytes>> {
+        let (signed, mut extracts) = (&parcel.signed, parcel.signed.extracts.clone());
+        let sign = |extracts| SignedExtracts::sign(&signed.header, signed.stage, extracts, self.key);
+        parcel.signed = match layer {
+            Layer::Label => decode(&change(&encode(signed)))?,
+            Layer::Signed => sign(decode(&change(&encode(&extracts)))?),
+            Layer::Packet => {
+                let first = extracts.first_mut()?;
+                first.bytes = change(&first.bytes).into();
+                sign(extracts)
+            }
+            _ => return None,
+        };
+        Some(parcel.frames(Framing::with_parity(&self.mesh.links[&link], Loss::independent(0.01))))
     }
 
     fn spoil(&self, parcel: &mut Parcel, width: u8, change: Change) -> Option<()> {

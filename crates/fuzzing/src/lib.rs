@@ -29,8 +29,8 @@ mod ring;
 mod tables;
 
 pub use hostile::{
-    run as hostile_mesh, run_on_a_line as hostile_line, run_unavoidable as hostile_cut,
-    run_with_copiers as hostile_copiers, run_with_turns as hostile_rota,
+    run as hostile_mesh, run_addressed as hostile_addressed, run_on_a_line as hostile_line,
+    run_unavoidable as hostile_cut, run_with_copiers as hostile_copiers, run_with_turns as hostile_rota,
 };
 pub use mutate::mutate;
 

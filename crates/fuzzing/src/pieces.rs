@@ -1,7 +1,7 @@
 //! Changes the message that a run of pieces holds, and cuts it again.
 
 use bytes::Bytes;
-use rankcast_carry::Parcel;
+use rankcast_carry::{ExtractParcel, Parcel};
 use rankcast_pieces::{Partial, Piece, cut};
 use rankcast_plan::Loss;
 use rankcast_wire::{MAX_MESSAGE_BYTES, is_repair};
@@ -17,6 +17,8 @@ const ENTRY_HEAD_BYTES: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cargo {
     Parcel,
+    /// What a flight has for an `addressed_only` receiver.
+    Extracts,
     Repair,
     /// An entry of the log, for a keeper.
     Entry,
@@ -27,7 +29,9 @@ pub enum Cargo {
 }
 
 pub fn cargo(frames: &[Bytes]) -> Cargo {
-    if Parcel::parse(frames).is_some() {
+    if ExtractParcel::parse(frames).is_some() {
+        Cargo::Extracts
+    } else if Parcel::parse(frames).is_some() {
         Cargo::Parcel
     } else if frames.first().is_some_and(|frame| is_repair(frame)) {
         Cargo::Repair
@@ -60,7 +64,7 @@ pub fn rewrite(frames: &[Bytes], max_frame: usize, change: Change) -> Option<Vec
     let changed = match cargo {
         Cargo::Repair | Cargo::Answer => change(&message),
         Cargo::Entry => entry(&change(&message[ENTRY_HEAD_BYTES..])),
-        Cargo::Parcel | Cargo::Rest => return None,
+        Cargo::Parcel | Cargo::Extracts | Cargo::Rest => return None,
     };
     (!changed.is_empty()).then(|| cut(label, &[changed.into()], max_frame, Loss::independent(0.01)))
 }

@@ -17,11 +17,14 @@ use rankcast_wire::{
 };
 
 use crate::{
-    hostile::{Hostility, STREAM, Siege, plan_in, sample},
+    hostile::{Hostility, STREAM, Siege, addressed, plan_in, sample},
     layers::Layer,
 };
 
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(record);
+
+/// A run with `addressed_only` receivers. It leaves no files.
+pub static ADDRESSED: LazyLock<Recording> = LazyLock::new(record_addressed);
 
 pub struct Recording {
     pub mesh: Mesh,
@@ -145,6 +148,32 @@ fn record() -> Recording {
     siege.wait(100);
 
     let tapes = tapes.lock().expect("no lane has panicked").clone();
+    let mut files =
+        Vec::from_iter(siege.mesh.nodes.keys().flat_map(|&node| files(node, siege.world.disk(node))));
+    files.extend(rare_files(&siege));
+    Recording { mesh: siege.mesh, plans: plans(&tapes), tapes, files, events: siege.events }
+}
+
+/// Bundles bring excerpts. A cut that outlasts the counts brings questions, denials, and repairs of single batches.
+fn record_addressed() -> Recording {
+    let tapes = Arc::new(Mutex::new(Vec::new()));
+    let hostility = Hostility { relay: "a", layers: Vec::new(), chance: 0.0, seed: 1 };
+    let mut siege = Siege::new(&addressed(), hostility, taping(Arc::clone(&tapes), None));
+    siege.wait(1000);
+    for (blocked, millis) in [(false, 100), (true, 3200), (false, 1500)] {
+        ["w", "x"]
+            .into_iter()
+            .for_each(|name| siege.degrade(name, Conditions { blocked, ..Conditions::default() }));
+        for to in [Some("x"), Some("y"), Some("w"), Some("y"), Some("y"), Some("x"), None] {
+            siege.publish_to(to, 300);
+        }
+        siege.wait(millis);
+    }
+    let tapes = tapes.lock().expect("no lane has panicked").clone();
+    Recording { mesh: siege.mesh, plans: plans(&tapes), tapes, files: Vec::new(), events: siege.events }
+}
+
+fn plans(tapes: &[Tape]) -> Vec<Signed<Plan>> {
     let mut plans: Vec<_> =
         tapes.iter().flat_map(|tape| &tape.inputs).fold(Vec::new(), |mut plans, (.., input)| {
             plans.extend(plan_in(input, &plans));
@@ -152,10 +181,7 @@ fn record() -> Recording {
         });
     plans.sort_by_key(Signed::hash);
     plans.dedup_by_key(|plan| plan.hash());
-    let mut files =
-        Vec::from_iter(siege.mesh.nodes.keys().flat_map(|&node| files(node, siege.world.disk(node))));
-    files.extend(rare_files(&siege));
-    Recording { mesh: siege.mesh, tapes, plans, files, events: siege.events }
+    plans
 }
 
 /// Files that so short a run does not leave.

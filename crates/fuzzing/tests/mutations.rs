@@ -6,8 +6,8 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
     ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, IEC104, INBOX, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF,
-    PULSE, TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_line, hostile_mesh, hostile_rota,
-    mutate,
+    PULSE, TABLES, TOPOLOGY, Target, hostile_addressed, hostile_copiers, hostile_cut, hostile_line,
+    hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -37,7 +37,7 @@ fn mutated(target: Target, picks: usize, each_round: u64) {
 
 #[test]
 fn no_frame_or_message_harms_a_lane() {
-    mutated(LANE, 3, 6000);
+    mutated(LANE, 3, 7500);
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn nothing_on_the_wire_gets_through_a_link() {
 
 #[test]
 fn no_changed_attestation_vouches_for_another_batch_and_no_shared_generation_harms_a_reader() {
-    mutated(BUNDLE, 0, 3000);
+    mutated(BUNDLE, 0, 5000);
 }
 
 #[test]
@@ -98,6 +98,11 @@ fn no_topology_file_harms_the_parser_or_the_planner() {
 #[test]
 fn a_relay_and_a_receiver_that_sign_garbage_break_no_promise() {
     all(15, hostile_mesh);
+}
+
+#[test]
+fn nor_do_they_get_an_addressed_only_receiver_to_skip_a_batch() {
+    all(8, hostile_addressed);
 }
 
 #[test]
