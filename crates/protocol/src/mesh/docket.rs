@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use rankcast_evidence::{Offence, Proof, ProofFile};
 use rankcast_plan::{BoundPlan, Plan};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Role, Signed, Topology, all_operators};
+use rankcast_topology::{Hash, Mesh, NodeId, PublicKey, Role, Signed, Topology, all_operators};
 use rankcast_wire::{
-    Carriage, Event, Outbox, Topic,
+    Event, Outbox,
     disk::{Done, Op},
     encode,
 };
@@ -178,17 +178,11 @@ impl Docket {
         Ok(Some(self.cases.entry(key).insert_entry(case).into_mut()))
     }
 
-    /// Answers a neighbour that holds the topology `theirs`.
-    pub fn send(&self, relay: NodeId, theirs: Hash, (link, carriage): (LinkId, Carriage), out: &mut Outbox) {
-        if let Some(Case { file, .. }) = self.cases().get(&relay) {
-            let topology = (file.topology.hash() != theirs).then(|| file.topology.clone());
-            out.send_by(
-                carriage,
-                link,
-                Topic::Gossip,
-                encode(&Message::Proof { proof: encode(&file.proof), plan: file.plan.clone(), topology }),
-            );
-        }
+    /// The proof against a relay, for a neighbour that holds the topology `theirs`.
+    pub fn message(&self, relay: NodeId, theirs: Hash) -> Option<bytes::Bytes> {
+        let Case { file, .. } = self.cases().remove(&relay)?;
+        let topology = (file.topology.hash() != theirs).then(|| file.topology.clone());
+        Some(encode(&Message::Proof { proof: encode(&file.proof), plan: file.plan.clone(), topology }))
     }
 }
 

@@ -134,7 +134,14 @@ impl MeshLane {
             Message::Overloaded(false) => _ = self.overload.uplinks.remove(&link),
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
-                self.docket.send(relay, topology, (link, Carriage::Reliable), &mut out.io);
+                if let Some(proof) = self.docket.message(relay, topology) {
+                    out.io.send_at(
+                        crate::upkeep::priority_of_proof(&self.me.mesh, link),
+                        link,
+                        Topic::Gossip,
+                        proof,
+                    );
+                }
             }
             Message::Proof { proof, plan, topology } if self.afford(link, HEAVY, &out.io) => {
                 let key = self.docket.offer(&self.me.mesh, (&proof, plan, topology), &mut out.io).ok()?;
@@ -200,7 +207,9 @@ impl MeshLane {
     ) {
         let mesh = self.me.mesh.clone();
         match version.cmp(&mesh.version) {
-            Ordering::Less if self.afford(link, HEAVY, out) => {
+            Ordering::Less
+                if !crate::upkeep::is_waiting(&mesh, link, out) && self.afford(link, HEAVY, out) =>
+            {
                 self.versions.update(&mesh, (version, hash), link, out)
             }
             Ordering::Greater => self.hello(link, out),
@@ -333,8 +342,10 @@ impl MeshLane {
         let routes = self.routes();
         let next = |monitor| routes.next(monitor, 0, |link| up.contains(&link) && Some(link) != from);
         for link in BTreeSet::from_iter(routes.monitors().into_iter().filter_map(next)) {
-            if !self.offers.has(link, (relay, key)) {
-                self.docket.send(relay, self.me.mesh.hash(), (link, Carriage::Burst), out);
+            if !self.offers.has(link, (relay, key))
+                && let Some(proof) = self.docket.message(relay, self.me.mesh.hash())
+            {
+                out.send_by(Carriage::Burst, link, Topic::Gossip, proof);
             }
         }
     }

@@ -299,7 +299,12 @@ impl Plans {
         for link in links {
             if !self.is_on_its_way((link, hash), form, out.now) {
                 self.sent.insert((link, hash), (out.now, form));
-                out.send_bytes(link, Topic::Plan, message.clone());
+                out.send_at(
+                    crate::upkeep::priority(&self.meshes[0], link),
+                    link,
+                    Topic::Plan,
+                    message.clone(),
+                );
             }
         }
     }

@@ -39,6 +39,30 @@ fn the_plan_gives_small_commands_what_they_take_of_a_line() {
 }
 
 #[test]
+fn a_large_topology_and_its_plan_hold_up_no_command_on_lines_of_64_kbit() {
+    let mut sample = two_lines(100, 0.01).attach("m", Role::Monitor, &["r1"]);
+    sample.draft.nodes.iter_mut().for_each(|node| node.addressed_only = node.name == "x");
+    for link in sample.draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into())) {
+        link.capacity_mbit = Some(Capacity::Both(0.064));
+    }
+    let mut rig = rig(&sample);
+    rig.wait(3000);
+    rig.change(&(0..600).fold(sample, |it, nth| it.receiver(&format!("y{nth}"), &["r1", "r2"])), "operator");
+    for _ in 0..50 {
+        rig.offer();
+        rig.wait(1000);
+    }
+    let slowest = rig.drain();
+    assert!(slowest < Duration::from_secs(1), "{slowest:?}");
+    assert_eq!(rig.world.mesh(rig.id("x")).version, 2);
+    let idle = rig.mesh.neighbours(rig.id("x")).to_vec();
+    let sent = |rig: &Rig| idle.iter().map(|far| rig.world.sent_bytes(far.link, far.node)).sum::<u64>();
+    let before = sent(&rig);
+    rig.wait(5000);
+    assert!(sent(&rig) - before < 10_000, "no further copy is on its way");
+}
+
+#[test]
 fn a_metered_line_carries_the_feed_only_while_the_other_cannot() {
     let mut sample = two_lines(200, 0.001);
     // It is the quicker one too.
