@@ -3,9 +3,17 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::{LinkId, NodeId};
-use rankcast_wire::{OwnCounts, Seat};
+use rankcast_wire::{Carriage, OwnCounts, Seat};
 
 use crate::{Head, routes::Routes};
+
+/// How a head goes to a neighbour. A link sends soft state twice, which would double what heads cost such a receiver.
+pub(super) fn carriage_to(link: LinkId, usual: Carriage, routes: &Routes) -> Carriage {
+    let takers = &routes.mesh.extensions.addressed_only;
+    let is_taker =
+        !takers.is_empty() && routes.peer(link).is_some_and(|peer| takers.contains_key(&peer.node));
+    if is_taker { Carriage::Reliable } else { usual }
+}
 
 /// The seats of one topology, once they have been needed.
 #[derive(Default)]

@@ -6,7 +6,11 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{BEAT, Carriage, Outbox, QUICK_BEAT, Seq, Time, Topic, encode, era_of};
 
-use super::{HEARTBEAT, audience::Audience, overtaken::Overtaken};
+use super::{
+    HEARTBEAT,
+    audience::{Audience, carriage_to},
+    overtaken::Overtaken,
+};
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 
 /// In a stream of fewer batches a second, heartbeats would wake receivers about as often as flights do.
@@ -358,5 +362,5 @@ fn flood(
 ) {
     let distance_us = u32::try_from(routes.distance().as_micros()).unwrap_or(u32::MAX);
     let bytes = encode(&HeadMessage::Beat { head: head.signed().clone(), distance_us });
-    to.for_each(|link| out.send_by(by, link, Topic::Head, bytes.clone()));
+    to.for_each(|link| out.send_by(carriage_to(link, by, routes), link, Topic::Head, bytes.clone()));
 }

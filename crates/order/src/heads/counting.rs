@@ -5,6 +5,11 @@ use rankcast_wire::{Epoch, Flight, History, Outbox, OwnCounter, OwnCounts, Seq, 
 
 use super::HEARTBEAT;
 
+/// Whether counts would cost a line more to repeat than the denial does that makes up for their loss.
+fn is_long(counts: &OwnCounts) -> bool {
+    counts.size() > 128
+}
+
 /// It does nothing on a stream that has no such receiver.
 #[derive(Default)]
 pub(crate) struct Counting {
@@ -56,7 +61,11 @@ impl Counting {
         }
         self.due = out.next_beat(HEARTBEAT);
         counter.mark(next);
-        counter.counts(None, next)
+        let counts = counter.counts(None, next);
+        if counts.as_ref().is_none_or(is_long) {
+            counter.forget_before(next);
+        }
+        counts
     }
 
     /// The counts for a fresh head.

@@ -79,8 +79,8 @@ impl Machine for Keeper {
             }
             _ => {}
         }
-        if let Some(question) = self.order.question() {
-            let known = self.log.not_for(question.badge, question.first..question.end);
+        if let Some((question, insists)) = self.order.question() {
+            let known = self.log.not_for(question.badge, question.first..question.end, insists);
             self.order.deny(known, |seq| self.log.history_before(seq), io);
         }
         self.order.set_stamp(self.log.stamp(), io);

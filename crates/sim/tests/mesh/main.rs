@@ -20,6 +20,7 @@ mod last_resort;
 mod lines;
 mod metered;
 mod monitoring;
+mod others_batches;
 mod own_counts;
 mod parts;
 mod positions;

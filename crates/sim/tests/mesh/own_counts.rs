@@ -114,6 +114,7 @@ fn run(seed: u64) -> (Log, Tap, Vec<Mesh>) {
                 nodes.into_iter().for_each(|id| world.start(id));
             }
             50 | 1150 => world.request(witness, STREAM, subscribe()),
+            150 => down = Some(s).inspect(|&id| world.kill(id)),
             ..1000 if step % 150 == 0 => {
                 down = Some(nodes[rng.random_range(0..3)]).inspect(|&id| world.kill(id))
             }

@@ -128,10 +128,14 @@ impl OwnCounter {
     pub fn mark(&mut self, end: Seq) {
         self.marks.push_back(end);
         self.marks.drain(..self.marks.len().saturating_sub(Self::MARKS));
-        let earliest = self.marks[0];
-        while self.marks.len() == Self::MARKS
-            && let Some(flight) = self.flights.pop_front_if(|flight| flight.end <= earliest)
-        {
+        if self.marks.len() == Self::MARKS {
+            self.forget_before(self.marks[0]);
+        }
+    }
+
+    /// Has later counts begin at the end of a flight.
+    pub fn forget_before(&mut self, end: Seq) {
+        while let Some(flight) = self.flights.pop_front_if(|flight| flight.end <= end) {
             flight.places.iter().for_each(|&(place, count)| self.totals[place as usize] -= count);
             (self.start, self.everyone) = ((flight.end, flight.history), self.everyone - flight.everyone);
         }

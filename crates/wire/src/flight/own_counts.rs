@@ -107,6 +107,16 @@ impl OwnCounts {
         self.is_complete
     }
 
+    /// The bytes that it takes for single receivers.
+    pub fn size(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// Whether it speaks to nobody.
+    pub fn is_empty(&self) -> bool {
+        !self.is_complete && self.runs.is_empty()
+    }
+
     /// Whether its writer had the same `addressed_only` receivers as the topology that gave this seat.
     pub fn knows(&self, seat: Seat) -> bool {
         self.roster == seat.roster
