@@ -25,10 +25,13 @@ CONFIRMED, TERMINATED, NEGATIVE = 7, 10, 0x40
 class Plant:
     """A mesh with both gateways, and an RTU whose object 1 is a setpoint."""
 
-    def __init__(self, grid, *flags):
+    def __init__(self, grid, *flags, addressed_only=False):
         self.grid, self.gateways, self.operated, self.on_operate = grid, {}, [], lambda: None
         grid.stack.callback(lambda: self.notes.unlink(missing_ok=True))
         grid.init(*flags, rate=2000)
+        if addressed_only:
+            grid.edit('name = "receiver-1"\n', 'name = "receiver-1"\naddressed_only = true\n')
+            grid.sign()
         grid.start()
         (grid / "stations.csv").write_text("Common Address;Receiver\n17;receiver-1\n18;receiver-2\n")
         self.rtu = c104.Server(ip="127.0.0.1", port=2405)
@@ -180,6 +183,21 @@ def test_a_burst_keeps_its_order_and_a_takeover_is_followed(plant):
     plant.grid.ok("takeover", "standby-1")
     eventually("a confirmation", lambda: master.set(100) == CONFIRMED)
     assert plant.operated == list(range(101))
+
+
+def test_a_station_that_takes_only_its_own_is_commanded_through_a_restart_and_a_takeover(grid):
+    plant = Plant(grid, addressed_only=True)
+    master = BareMaster()
+    for value, fault in enumerate([None, "receiver-1", "source-1"]):
+        grid.ok("publish", "source-1", "--to", "receiver-2", "--format", "lines", given="other\n" * 50)
+        if fault:
+            grid.kill(fault)
+        if fault == "receiver-1":
+            grid.start(fault)
+        eventually("a confirmation", lambda value=value: master.set(value) == CONFIRMED)
+    assert list(dict.fromkeys(plant.operated)) == [0, 1, 2]
+    assert [master.set(value) for value in (3, 4)] == [CONFIRMED] * 2
+    assert plant.operated[-3:] == [2, 3, 4]
 
 
 def test_a_stale_or_undeliverable_command_is_refused_and_never_carried_out(grid):
