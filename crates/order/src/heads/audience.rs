@@ -40,7 +40,7 @@ impl Audience {
 
 impl Seats {
     fn counts<'a>(&self, link: LinkId, head: &'a Head) -> Option<(&'a OwnCounts, Seat)> {
-        head.tail.counts.as_ref().zip(self.0.get(&link).copied())
+        head.tail.counts.as_deref().zip(self.0.get(&link).copied())
     }
 
     /// Whether a heartbeat is of use to a neighbour, as all are but those that speak only to other receivers.

@@ -42,7 +42,7 @@ pub struct FlightHeader {
     /// The source's topology version, which tells the history whom these batches were for. Earlier releases may leave it out.
     pub version: Option<u64>,
     /// From topology format 7: for the `addressed_only` receivers that these batches are for, up to the last of them.
-    pub counts: Option<OwnCounts>,
+    pub counts: Option<Box<OwnCounts>>,
 }
 
 impl Signable for FlightHeader {

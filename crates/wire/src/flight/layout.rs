@@ -43,7 +43,7 @@ struct More {
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    counts: Option<OwnCounts>,
+    counts: Option<Box<OwnCounts>>,
 }
 
 impl From<FlightHeader> for Layout {
