@@ -148,6 +148,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 ## Monitoring
 
 - [alerts](alerts.md): Alerts must not go blind when a series is absent. A receiver had been frozen for 52 s with no alert.
+- [timing-a-machine](timing-a-machine.md): `doctor` times work whose cost the table gives. It had passed a relay with one core for the whole grid's load.
 - [lag](lag.md): Lag counts from what a consumer has not acknowledged. A hung or dead consumer no longer shows as `live`.
 - [console](console.md): The console shows causes, and sums up. One outage had been 1,740 lines.
 - [history](history.md): The monitor asks for the record of batches. Other nodes keep only a ring.

@@ -3,6 +3,7 @@
 mod access;
 mod links;
 mod memory;
+mod processor;
 mod storage;
 
 use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path};
@@ -45,8 +46,8 @@ fn finding(verdict: Verdict, subject: impl ToString, detail: impl ToString) -> F
     Finding { verdict, subject: subject.to_string(), detail: detail.to_string() }
 }
 
-/// Checks the node in `path`. It takes up to four seconds, in which the node cannot start and its
-/// neighbours see its links come up. A running node's ports and disk speed are left alone.
+/// Checks the node in `path`. It takes up to six seconds, in which the node cannot start and its
+/// neighbours see its links come up. A running node's ports, processors and disk speed are left alone.
 pub fn examine(path: &Path) -> Vec<Finding> {
     let folder = match Folder::open(path).and_then(|folder| folder.check_format().map(|()| folder)) {
         Ok(folder) => folder,
@@ -61,11 +62,12 @@ pub fn examine(path: &Path) -> Vec<Finding> {
     match folder.lock() {
         Ok(_lock) => {
             findings.extend(tcp_ports(&folder.config));
+            findings.extend(processor::time(&folder));
             findings.extend(storage::speed(&folder));
             findings.extend(links::probe(&folder));
         }
         Err(Error::InUse(_)) => {
-            let detail = "the node is running, so its ports, links and disk speed were not tried";
+            let detail = "the node is running, so its ports, links, processors and disk speed were not tried";
             findings.push(finding(Verdict::Warning, "links", detail));
         }
         Err(error) => findings.push(finding(Verdict::Fault, "folder", error)),

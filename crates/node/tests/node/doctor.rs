@@ -46,6 +46,7 @@ fn faults_of_the_machine_say_how_to_fix_them() {
     expect(&findings, "node.key", Verdict::Fault, "chmod 600");
     expect(&findings, "disk room", Verdict::Fault, "larger disk");
     expect(&findings, "disk speed", Verdict::Fault, "faster disk");
+    expect(&findings, "processors", Verdict::Fault, "lower the streams' rates");
     expect(&findings, "link r--s-k1", Verdict::Fault, "already in use");
     expect(&examine(&site.path("nowhere")), "configuration", Verdict::Fault, "not a node's folder");
 }
