@@ -100,10 +100,11 @@ counters! {
     // Evidence.
     Audits "audits" "Trails replayed",
     AuditsSkipped "audits_skipped" "Audits passed over because others of the same kind used the budget",
-    Inquiries "inquiries" "Relays downstream of a liar whose inputs were fetched to check them",
+    Inquiries "inquiries" "Checks of a relay downstream of a liar, against what its parents really sent",
     EvidenceDropped "evidence_dropped" "Auditors' messages dropped because nobody had asked for them, or a link was over its quota",
     SignedCopies "signed_copies" "Batches that reached this receiver as relays' signed copies",
     FalseCopies "false_copies" "Generations in signed copies that failed their check against the source's signature",
+    InquiryBytes "inquiry_bytes" "Bytes of auditors' requests, and of the answers, that this node sent or passed on",
 }
 
 /// A total for each [`Counter`].

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rankcast_topology::{Hash, LinkId};
-use rankcast_wire::{Action, Lane, Outbox, Topic, decode, encode};
+use rankcast_wire::{Action, Counter, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cited, MAX_PROOF_BYTES};
@@ -69,6 +69,7 @@ impl Message {
     pub fn send(&self, link: LinkId, lane: Lane, out: &mut Outbox) -> usize {
         let bytes = encode(self);
         let len = bytes.len();
+        out.count(Counter::InquiryBytes, len as u64);
         out.actions.push(Action::message(link, lane, Topic::Evidence, bytes));
         len
     }
