@@ -4,7 +4,7 @@ use rankcast_field::{Engine, Matrix, Rows};
 
 use crate::scratch::List;
 use crate::span::Span;
-use crate::{Encoder, Shape};
+use crate::{Encoder, Rank, Shape, mix};
 
 /// The packets that a source really sent, to check received ones against.
 ///
@@ -90,6 +90,38 @@ impl Truth {
         let (locations, values) =
             span.reduced(self.engine).into_iter().map(|(lead, value)| (location(lead), value)).unzip();
         Some(ErrorSpaces { locations, values })
+    }
+
+    /// The n packets that the source would have had to send for honest relays to make `received` of them. Each of those
+    /// comes with the n coefficients that it should have had. Where they leave a choice, the earlier ones and then the
+    /// truth decide.
+    ///
+    /// ```
+    /// use rankcast_codec::{Shape, Truth};
+    ///
+    /// let truth = Truth::new(Shape::new(1, 3, 1)?, b"open");
+    /// let [first, second, third] = [0, 1, 2].map(|at| truth.packets().nth(at).unwrap());
+    /// let spoiled = vec![7; first.len()];
+    /// let apparent = truth.apparent([(&[0, 1, 0][..], &spoiled[..]), (&[0, 2, 0][..], second)]);
+    /// assert_eq!(apparent, [first, &spoiled, third].concat());
+    /// # Ok::<(), rankcast_codec::ShapeError>(())
+    /// ```
+    pub fn apparent<'a>(&'a self, received: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Vec<u8> {
+        let (n, len) = (self.shape.n, self.shape.packet_len());
+        let received = received.into_iter().filter(|(row, packet)| row.len() == n && packet.len() == len);
+        let all = received.chain(self.packets().map(|packet| (&packet[..n], packet)));
+        let (mut rank, mut span, mut basis) = (Rank::new(n), Span::default(), Vec::new());
+        for (row, packet) in all.filter(|(row, _)| rank.insert(row)) {
+            // Reducing the left half to the identity leaves its inverse in the right.
+            let mut wide = [row, &vec![0; n]].concat();
+            wide[n + basis.len()] = 1;
+            span.absorb(self.engine, &mut wide);
+            basis.push(packet);
+        }
+        let inverse = span.reduced(self.engine).into_iter().flat_map(|(_, row)| row.into_iter().skip(n));
+        let mut apparent = vec![0; n * len];
+        mix(&Vec::from_iter(inverse), &basis, &mut apparent, len);
+        apparent
     }
 
     fn residuals(&self, packets: &[&[u8]]) -> Option<Vec<u8>> {

@@ -8,7 +8,7 @@ use rankcast_wire::Generation;
 
 use super::{
     Arrival, Job, Tainted,
-    replay::{Place, Replay, place},
+    replay::{Inputs, Place, Replay, place},
     work,
 };
 use crate::{Intake, Proof, Terms, Trail, live::entry::claims};
@@ -92,6 +92,9 @@ impl Case {
             vouched if vouched.contains(&false) => Conduct::False,
             _ => Conduct::Tainted,
         };
+        if conduct == Conduct::Tainted {
+            self.replay.received.extend(arrival.packets.iter().map(|(index, it)| (at, *index, it.clone())));
+        }
         (conduct, Some(at))
     }
 
@@ -120,7 +123,7 @@ impl Case {
                 self.replay.work += work::proof(self.replay.shape, entry.parents.len());
                 let proof = if first {
                     let (proof, cited) = self.replay.charge(at);
-                    proof.with_replay(self.replay.generation, cited)
+                    proof.with_replay(self.replay.generation, cited.into_iter().map(Inputs::known).collect())
                 } else {
                     Proof::new(&self.replay.terms, &entry, &claims(&entry.parents))
                 };

@@ -1,24 +1,24 @@
 //! Second liars. A relay downstream of a liar differs from its replay whether it is honest or not, so the
-//! auditor fetches what its parents really sent, and repeats its step from those packets.
+//! auditor repeats its step from what its parents really sent. It computes those packets where it can, and fetches the rest.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
+use rankcast_topology::{Format, LinkId, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time};
 
 use super::{
     Finding, Job, Verdict,
     asks::Asks,
     case::Case,
-    replay::{Place, Replay},
+    replay::{Inputs, Place, Replay, Replayed},
     work,
 };
 use crate::{
     Cited, Proof, Terms,
-    fetch::{Message, Want},
+    fetch::{Found, Guess, Message, Want},
     live::entry::Entry,
 };
 
@@ -48,8 +48,29 @@ struct Inquiry {
     generation: u8,
     entry: std::sync::Arc<Entry>,
     proof: Proof,
-    /// Each input's packets, once they are known.
-    cited: Vec<Option<Cited>>,
+    inputs: Vec<Inputs>,
+}
+
+impl Inquiry {
+    fn is_complete(&self) -> bool {
+        self.inputs.iter().all(|it| matches!(it, Inputs::Known(_)))
+    }
+
+    /// Takes an answer about one input. Says whether it was true, unless that input was known already.
+    fn learn(&mut self, index: usize, found: Found) -> Option<bool> {
+        let Inputs::Guessed(guessed) = &self.inputs[index] else { return None };
+        let (statement, generation) = (self.entry.statement(), self.generation);
+        let input = &statement.mixed(generation)?.inputs[index];
+        let root = self.entry.parent(input).statement().mixed(generation)?.root;
+        let slice = &self.terms.stage(statement.stage)?.feeds[usize::from(input.feed)].packets;
+        let is_true =
+            |cited: &Cited| cited.vouched(statement, input, generation, &root, &self.terms).is_some();
+        let Some(cited) = found.cited(guessed, slice, &input.used).filter(is_true) else {
+            return Some(false);
+        };
+        self.inputs[index] = Inputs::Known(cited);
+        Some(true)
+    }
 }
 
 #[derive(Debug)]
@@ -110,7 +131,7 @@ impl Inquiries {
                     extras.charge(out.now, self.asks.draw() % EXTRA_MS);
                 }
                 self.next_turn.insert(suspect, out.now + Duration::from_millis(self.asks.draw() % TURN_MS));
-                self.inquire(suspect, at, &mut case.replay, liars, out);
+                case.proofs.extend(self.inquire(suspect, at, &mut case.replay, liars, out));
             }
         }
     }
@@ -125,6 +146,7 @@ impl Inquiries {
         }
     }
 
+    /// Returns a proof if the suspect lied, and that takes no request to show.
     fn inquire(
         &mut self,
         suspect: Suspect,
@@ -132,59 +154,49 @@ impl Inquiries {
         replay: &mut Replay,
         liars: &BTreeSet<PublicKey>,
         out: &mut Outbox,
-    ) {
+    ) -> Option<Proof> {
+        out.count(Counter::Inquiries, 1);
+        let (proof, inputs) = replay.charge(at);
+        replay.work += work::proof(replay.shape, 2 * inputs.len());
+        let (terms, generation, Replayed { entry, mixed, .. }) =
+            (&replay.terms, replay.generation, &replay.steps[&at]);
+        let inquiry =
+            Inquiry { suspect, terms: terms.clone(), generation, entry: entry.clone(), proof, inputs };
+        if inquiry.is_complete() {
+            return self.judge(inquiry).map(|(proof, _)| proof);
+        }
         self.opened += 1;
-        let (number, (proof, cited)) = (self.opened, replay.charge(at));
-        replay.work += work::proof(replay.shape, 2 * cited.len());
-        let (terms, generation, replayed) = (&replay.terms, replay.generation, &replay.steps[&at]);
         let plan = terms.plan();
         let convicted =
             plan.plan.nodes().filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
-        for (index, input) in
-            replayed.mixed.inputs.iter().enumerate().filter(|(index, _)| cited[*index].is_none())
-        {
-            let (feed, statement) =
-                (replay.feed(&replayed.entry, input), replayed.entry.parent(input).hash());
-            let want = Want::Packets {
-                statement,
-                generation,
-                slice: feed.packets.clone(),
-                used: input.used.to_vec(),
-            };
+        for (index, (input, packets)) in mixed.inputs.iter().zip(&inquiry.inputs).enumerate() {
+            let Inputs::Guessed(guessed) = packets else { continue };
+            let (feed, statement) = (replay.feed(entry, input), entry.parent(input).hash());
+            let (slice, used) = (feed.packets.clone(), input.used.to_vec());
+            let guess = (terms.format() >= Format::Seven).then(|| Guess::of(&guessed.opening, &slice, &used));
+            let want = Want::Packets { statement, generation, slice, used, guess };
             let holder = terms.stage(feed.parent).expect("an entry's parents fit the plan").node;
-            self.asks.send(terms, (holder, &shunned), &want, (number, index), out);
+            self.asks.send(terms, (holder, &shunned), &want, (self.opened, index), out);
         }
-        out.count(Counter::Inquiries, 1);
-        self.open.insert(
-            number,
-            Inquiry {
-                suspect,
-                terms: terms.clone(),
-                generation,
-                entry: replayed.entry.clone(),
-                proof,
-                cited,
-            },
-        );
+        self.open.insert(self.opened, inquiry);
+        None
     }
 
-    /// Takes fetched packets. Returns a proof if they were the last missing, and the suspect lied.
-    pub fn answer(&mut self, id: u64, link: LinkId, cited: Cited, now: Time) -> Option<(Proof, Terms)> {
-        let (number, _) = self.asks.answered(id, link, (cited.packets.len(), now), |(number, index)| {
-            let inquiry = self.open.get_mut(&number).filter(|inquiry| inquiry.cited[index].is_none())?;
-            let (statement, generation) = (inquiry.entry.statement(), inquiry.generation);
-            let input = &statement.mixed(generation)?.inputs[index];
-            let root = inquiry.entry.parent(input).statement().mixed(generation)?.root;
-            let vouched = cited.vouched(statement, input, generation, &root, &inquiry.terms);
-            inquiry.cited[index] = vouched.map(|_| cited);
-            Some(inquiry.cited[index].is_some())
+    /// Takes an answer. Returns a proof if it was the last that was missing, and the suspect lied.
+    pub fn answer(&mut self, id: u64, link: LinkId, found: Found, now: Time) -> Option<(Proof, Terms)> {
+        let (number, _) = self.asks.answered(id, link, (found.size(), now), |(number, index)| {
+            self.open.get_mut(&number)?.learn(index, found)
         })?;
-        if self.open.get(&number)?.cited.contains(&None) {
-            return None;
-        }
-        let Inquiry { suspect, terms, generation, proof, cited, .. } = self.open.remove(&number)?;
+        let (_, inquiry) = self.open.extract_if(number..=number, |_, it| it.is_complete()).next()?;
+        self.judge(inquiry)
+    }
+
+    /// Repeats the suspect's step, once all its inputs are known.
+    fn judge(&mut self, inquiry: Inquiry) -> Option<(Proof, Terms)> {
+        let Inquiry { suspect, terms, generation, proof, inputs, .. } = inquiry;
         self.failures.remove(&suspect);
+        let cited = inputs.into_iter().map(Inputs::known).collect();
         Some((proof.with_replay(generation, cited).if_sound(&terms)?, terms))
     }
 

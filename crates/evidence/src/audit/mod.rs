@@ -31,10 +31,7 @@ use self::{
     lots::Lots,
     queue::Queue,
 };
-use crate::{
-    Conviction, Proof, Terms,
-    fetch::{Found, Message},
-};
+use crate::{Conviction, Proof, Terms, fetch::Message};
 
 /// The least time between two sightings in one stream.
 const SIGHTING_GAP: Duration = Duration::from_secs(1);
@@ -126,11 +123,11 @@ impl Auditor {
 
     /// Takes a message of [`rankcast_wire::Topic::Evidence`].
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) -> Option<Verdict> {
-        let Some(Message::Answer(route, Found::Packets(cited))) = Message::read(bytes) else {
+        let Some(Message::Answer(route, found)) = Message::read(bytes) else {
             out.count(Counter::Malformed, 1);
             return None;
         };
-        let (proof, terms) = self.inquiries.answer(route.id, link, cited, out.now)?;
+        let (proof, terms) = self.inquiries.answer(route.id, link, found, out.now)?;
         self.publish(proof, &terms)
     }
 

@@ -1,4 +1,7 @@
-//! What each statement of a trail would have made, had nobody lied.
+//! What each statement of a trail would have made, had nobody lied, and what those below a liar probably did make.
+//!
+//! A relay usually mixes just n packets, so all that is made below it lies in their span. A receiver with n packets of
+//! that span can therefore compute every other, lies and all. A signed root then shows whether it is right.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -36,6 +39,33 @@ pub(super) struct Replayed {
     rows: Vec<u8>,
 }
 
+/// The n packets that a replay starts from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// The source's.
+    True,
+    /// Those that would explain what came. See [`Truth::apparent`].
+    Apparent,
+}
+
+/// The packets of one input of a statement, as far as the auditor can tell.
+#[derive(Debug)]
+pub(super) enum Inputs {
+    /// The parent's root vouches for them.
+    Known(Cited),
+    /// The parent made other packets than the auditor computes, though perhaps only among those that were not used.
+    Guessed(Cited),
+}
+
+impl Inputs {
+    pub fn known(self) -> Option<Cited> {
+        match self {
+            Self::Known(cited) => Some(cited),
+            Self::Guessed(_) => None,
+        }
+    }
+}
+
 /// The replay of one generation. Packets are made and hashed only for the statements that are asked about.
 pub(super) struct Replay {
     pub terms: Terms,
@@ -44,7 +74,10 @@ pub(super) struct Replay {
     batch: Bytes,
     pub truth: Truth,
     pub steps: BTreeMap<Place, Replayed>,
-    made: BTreeMap<Place, (Vec<u8>, Tree)>,
+    /// The packets of tainted uplinks, each with its statement and its index there.
+    pub received: Vec<(Place, u8, Bytes)>,
+    apparent: Option<Vec<u8>>,
+    made: BTreeMap<(Place, Origin), (Vec<u8>, Tree)>,
     /// The work done so far.
     pub work: usize,
 }
@@ -60,6 +93,8 @@ impl Replay {
             batch,
             truth,
             steps: BTreeMap::new(),
+            received: Vec::new(),
+            apparent: None,
             made: BTreeMap::new(),
             work,
         })
@@ -107,25 +142,40 @@ impl Replay {
         input.offsets().map(move |offset| start + offset)
     }
 
-    /// Whether a packet has the coefficients that the statement's packet `index` should have.
-    pub fn has_true_row(&self, at: Place, index: u8, packet: &[u8]) -> bool {
-        let n = self.shape.n;
-        self.steps[&at].rows.chunks(n).nth(index.into()).is_some_and(|row| packet.starts_with(row))
+    /// The coefficients that a statement's packet `index` should have.
+    fn true_row(&self, at: Place, index: u8) -> Option<&[u8]> {
+        self.steps[&at].rows.chunks(self.shape.n).nth(index.into())
     }
 
-    fn make(&mut self, at: Place) -> &(Vec<u8>, Tree) {
-        self.made.entry(at).or_insert_with(|| {
-            let Replayed { rows, step, .. } = &self.steps[&at];
+    /// Whether a packet has them.
+    pub fn has_true_row(&self, at: Place, index: u8, packet: &[u8]) -> bool {
+        self.true_row(at, index).is_some_and(|row| packet.starts_with(row))
+    }
+
+    /// Makes a statement's packets, and says whether it has their root.
+    fn fits(&mut self, at: Place, origin: Origin) -> bool {
+        if origin == Origin::Apparent && self.apparent.is_none() {
+            let received = self.received.iter();
+            let received =
+                received.filter_map(|(at, index, it)| Some((self.true_row(*at, *index)?, &it[..])));
+            self.apparent = Some(self.truth.apparent(received));
+            self.work += work::packets(self.shape, 2 * self.shape.n);
+        }
+        let Replayed { rows, step, mixed, .. } = &self.steps[&at];
+        let (_, tree) = self.made.entry((at, origin)).or_insert_with(|| {
             self.work += work::packets(self.shape, step.width);
-            Step { coefficients: rows.clone().into(), ..*step }
-                .replay(&self.truth.packets().collect::<Vec<_>>())
-        })
+            let packets = match self.apparent.as_ref().filter(|_| origin == Origin::Apparent) {
+                Some(apparent) => Vec::from_iter(apparent.chunks(self.shape.packet_len())),
+                None => Vec::from_iter(self.truth.packets()),
+            };
+            Step { coefficients: rows.clone().into(), ..*step }.replay(&packets)
+        });
+        tree.root == mixed.root
     }
 
     /// Whether a statement's root is not that of the true packets.
     pub fn differs(&mut self, at: Place) -> bool {
-        let root = self.steps[&at].mixed.root;
-        root != self.make(at).1.root
+        !self.fits(at, Origin::True)
     }
 
     /// The places of a statement's parents, one for each input.
@@ -134,25 +184,24 @@ impl Replay {
         mixed.inputs.iter().map(|input| place(entry.parent(input))).collect()
     }
 
-    /// A would-be proof against a statement, and for each input its packets, if the parent's root is true.
-    pub fn charge(&mut self, at: Place) -> (Proof, Vec<Option<Cited>>) {
+    /// A would-be proof against a statement, and the packets of each of its inputs.
+    pub fn charge(&mut self, at: Place) -> (Proof, Vec<Inputs>) {
         let (entry, inputs) = (Arc::clone(&self.steps[&at].entry), self.steps[&at].mixed.inputs.clone());
         let mut cited: Vec<_> = inputs.iter().map(|input| self.cite(&entry, input)).collect();
         if cited.is_empty() {
-            cited.push(Some(Cited { opening: Bytes::new(), packets: self.batch.clone() }));
+            cited.push(Inputs::Known(Cited { opening: Bytes::new(), packets: self.batch.clone() }));
         }
         (Proof::new(&self.terms, &entry, &claims(&entry.parents)), cited)
     }
 
-    fn cite(&mut self, entry: &Entry, input: &Input) -> Option<Cited> {
+    fn cite(&mut self, entry: &Entry, input: &Input) -> Inputs {
         let parent = place(entry.parent(input));
-        if self.differs(parent) {
-            return None;
-        }
-        let ((made, tree), len) = (&self.made[&parent], self.shape.packet_len());
+        let origin = if self.differs(parent) { Origin::Apparent } else { Origin::True };
+        let inputs = if self.fits(parent, origin) { Inputs::Known } else { Inputs::Guessed };
+        let ((made, tree), len) = (&self.made[&(parent, origin)], self.shape.packet_len());
         let packets: Vec<_> = self.indices(entry, input).map(|index| &made[index * len..][..len]).collect();
         let mut opening = Vec::new();
         tree.open(&self.feed(entry, input).packets, &mut opening);
-        Some(Cited { opening: Bytes::from(opening), packets: packets.concat().into() })
+        inputs(Cited { opening: Bytes::from(opening), packets: packets.concat().into() })
     }
 }

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use rankcast_topology::{Hash, LinkId};
+use bytes::Bytes;
+use rankcast_topology::{Hash, LinkId, or_default_at_end};
 use rankcast_wire::{Action, Counter, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::guess::Guess;
 use crate::{Cited, MAX_PROOF_BYTES};
 
 /// A bit for each packet of the widest slice.
@@ -46,6 +48,9 @@ pub enum Want {
         slice: Range<u8>,
         /// As in [`crate::Input::used`].
         used: Vec<u8>,
+        /// From format 7: what the auditor takes those packets to be.
+        #[serde(deserialize_with = "or_default_at_end", skip_serializing_if = "Option::is_none")]
+        guess: Option<Guess>,
     },
 }
 
@@ -54,6 +59,8 @@ pub enum Want {
 pub enum Found {
     /// For [`Want::Packets`].
     Packets(Cited),
+    /// The guess was right. This is the opening, without the leaves that the auditor can compute.
+    Hashes(Bytes),
 }
 
 impl Message {

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use self::hashing::{hash_all, root};
 pub(crate) use self::lanes::LANES;
 
-const HASH: usize = 32;
+pub(crate) const HASH: usize = 32;
 const GROUP: usize = 8;
 
 /// The hashes of the groups of a usual emission, which need no allocation.
@@ -104,6 +104,11 @@ pub(crate) struct Opening {
 impl Opening {
     pub fn len(width: u8, slice: &Range<u8>) -> usize {
         Layout::new(width.into(), slice).hashes * HASH
+    }
+
+    /// Which of the hashes that open a slice is the leaf of the slice's first packet.
+    pub fn first_leaf(slice: &Range<u8>) -> usize {
+        usize::from(slice.start) / GROUP + usize::from(slice.start) % GROUP
     }
 
     pub fn verify(

@@ -23,7 +23,7 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct Confessions {
     lies: VecDeque<(Lie, Hash, Time)>,
     /// What takes the place of the real relay's answer to the input in hand.
-    pending: Option<Cited>,
+    pending: Option<Found>,
 }
 
 impl Confessions {
@@ -35,36 +35,36 @@ impl Confessions {
     /// Answers a request for altered packets. Returns any other input, for the real relay.
     pub fn intercept(&mut self, input: Input, relay: &Relay, out: &mut Outbox) -> Option<Input> {
         let Input::Message { link, topic: Topic::Evidence, ref bytes } = input else { return Some(input) };
-        let Some(Message::Ask(route, Want::Packets { statement, generation, slice, used })) = decode(bytes)
-        else {
-            return Some(input);
-        };
-        let Some(at) = self.lies.iter().position(|(lie, ..)| lie.statement.hash() == statement) else {
+        let Some(Message::Ask(route, mut want)) = decode(bytes) else { return Some(input) };
+        let Want::Packets { statement, generation, slice, used, .. } = &want;
+        let Some(at) = self.lies.iter().position(|(lie, ..)| lie.statement.hash() == *statement) else {
             return Some(input);
         };
         let (lie, honest, _) = &self.lies[at];
-        self.pending = lie.cite(generation, &slice, &used);
-        let Some(cited) = self.pending.take_if(|_| at < KEPT) else {
-            let ask = Message::Ask(route, Want::Packets { statement: *honest, generation, slice, used });
-            return Some(Input::Message { link, topic: Topic::Evidence, bytes: encode(&ask) });
+        let cited = lie.cite(*generation, slice, used);
+        self.pending = cited.and_then(|Cited { opening, packets }| want.answer(opening, || Some(packets)));
+        let Some(found) = self.pending.take_if(|_| at < KEPT) else {
+            let Want::Packets { statement, .. } = &mut want;
+            *statement = *honest;
+            return Some(Input::Message {
+                link,
+                topic: Topic::Evidence,
+                bytes: encode(&Message::Ask(route, want)),
+            });
         };
         let to_receiver = relay.me.mesh.neighbour(relay.me.node, link)?.role == Role::Receiver;
-        Message::Answer(route, Found::Packets(cited)).send(
-            link,
-            if to_receiver { Lane::Audit } else { out.lane },
-            out,
-        );
+        Message::Answer(route, found).send(link, if to_receiver { Lane::Audit } else { out.lane }, out);
         None
     }
 
     /// Puts the altered packets into the real relay's answer, if it gave one.
     pub fn amend(&mut self, actions: &mut [Action]) {
-        let Some(cited) = self.pending.take() else { return };
+        let Some(found) = self.pending.take() else { return };
         for action in actions {
             if let Action::Message { topic: Topic::Evidence, bytes, .. } = action
                 && let Some(Message::Answer(route, _)) = decode(bytes)
             {
-                *bytes = encode(&Message::Answer(route, Found::Packets(cited.clone())));
+                *bytes = encode(&Message::Answer(route, found.clone()));
             }
         }
     }
