@@ -102,6 +102,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [containing-liars](containing-liars.md): Below a convicted liar, relays decode or copy. A second liar can no longer hide among its errors.
 - [late-lies](late-lies.md): A receiver keeps checksums while an uplink owes packets. Lies that come up to 25 s late are named.
 - [sharing-inquiries](sharing-inquiries.md): A draw picked who inquires into a suspect. It halved the inquiries, but let liars go unnamed, and is gone.
+- [first-lie](first-lie.md): Auditors compute or sketch what relays below a liar sent. The first lie on the grid fell from 1,303 MB to 67, and puts no honest relay in doubt.
 
 ## Clients and consumers
 
@@ -162,7 +163,6 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [driver](driver.md): One driver serves nodes and the simulator, and a stream stays on one thread. Frames no longer cost a second wake-up.
 - [relay-cost](relay-cost.md): What a relay costs. With one child, it fell from about 270 µs to 190.
 - [lane-cost](lane-cost.md): What a batch costs in a lane. Relays became 1.5 times cheaper than in 0.4.0, and receivers 1.6. The aims were missed.
-- [a-relays-hop](a-relays-hop.md): The cost and the delay of a relay's hop. Libraries and the kernel are 54 to 60% of it, and the changes that it lists should gain 10 to 15%.
 - [full-rate](full-rate.md): One receiver at 12,000 batches a second. It fell from 165–180 µs a batch to 70–76.
 - [lone-flights](lone-flights.md): What one lone flight touches at a receiver. It became 1.4 times cheaper, against an aim of 2.5.
 - [receiver-cost](receiver-cost.md): What a receiver's batch costs, and a design to lower that. None of it is built.

@@ -108,7 +108,7 @@ That takes at most 5% of a core for each stream and rank of error.
 A relay that gets rank n over a suspected link decodes too. It may not pass false bytes on, but it corrects errors within t in them.
 
 **Inquiries** find a second liar wherever a liar's packets are mixed, as before the new plan. Downstream of a liar, every statement differs. So the auditor tells the path that the stream is dirty,
-fetches what a suspect's parents really sent, and repeats that one step.
+[computes or fetches](first-lie.md) what a suspect's parents really sent, and repeats that one step.
 
 - It asks over two disjoint routes around the suspect, and through it if one of those has failed, or if there is only one and it has no cap. Routes turn away from links that have brought no answer.
 - A relay holds its emissions for 1 s, in 4 MB for each stream. While the stream is dirty it holds them for 1 s plus the round trip to the farthest receiver, going round any one

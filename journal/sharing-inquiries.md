@@ -48,6 +48,6 @@ So with quarantine off, the liar nearly doubles the relays' time, and adds over 
 - **Wrong guess:** that the repeated draw brings the inquiries. Using up the turn spared under 3% of them and no time, and lowers the odds against a second liar, so it was reverted. The whole grid has more suspects on a path, and was not tried.
 - A receiver inquires into its own uplink without a draw, since an uplink can sign another statement for each link. At these rates a suspect has more turns than errors, so six audits in ten fetch a whole generation. Fewer turns would let more brief lies pass.
 - A short profile of the audit threads had no function above 3%.
-- **Not built:** a receiver that holds an uplink's whole emission could invert its step, where that used just n inputs. It would then need only the parent's leaves, and not its packets. That needs a new request.
+- **[Built later](first-lie.md):** a receiver that holds an uplink's whole emission could invert its step, where that used just n inputs. It would then need only the parent's leaves, and not its packets. That needs a new request.
 
 **Since 0.5.0.** Every receiver inquires again, as the draw [let liars go unnamed](bugs/mesh-second-liar-escapes-the-draw.md).

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rankcast_codec::Errors;
 use rankcast_topology::{Format, LinkId, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time};
 
@@ -18,7 +19,7 @@ use super::{
 };
 use crate::{
     Cited, Proof, Terms,
-    fetch::{Found, Guess, Message, Want},
+    fetch::{Found, Message, SketchTerms, Want},
     live::entry::Entry,
 };
 
@@ -49,6 +50,8 @@ struct Inquiry {
     entry: std::sync::Arc<Entry>,
     proof: Proof,
     inputs: Vec<Inputs>,
+    /// Those that the auditor has seen, if it has asked for sketches.
+    errors: Option<Errors>,
 }
 
 impl Inquiry {
@@ -58,16 +61,21 @@ impl Inquiry {
 
     /// Takes an answer about one input. Says whether it was true, unless that input was known already.
     fn learn(&mut self, index: usize, found: Found) -> Option<bool> {
-        let Inputs::Guessed(guessed) = &self.inputs[index] else { return None };
+        let Inputs::Unknown(truth) = &self.inputs[index] else { return None };
         let (statement, generation) = (self.entry.statement(), self.generation);
         let input = &statement.mixed(generation)?.inputs[index];
         let root = self.entry.parent(input).statement().mixed(generation)?.root;
         let slice = &self.terms.stage(statement.stage)?.feeds[usize::from(input.feed)].packets;
         let is_true =
             |cited: &Cited| cited.vouched(statement, input, generation, &root, &self.terms).is_some();
-        let Some(cited) = found.cited(guessed, slice, &input.used).filter(is_true) else {
-            return Some(false);
+        let cited = match (found, &self.errors) {
+            (Found::Packets(cited), _) => Some(cited),
+            (Found::Sketch(_), None) => None,
+            (Found::Sketch(it), Some(errors)) => {
+                it.complete((truth, errors), (slice, &input.used), self.terms.format())
+            }
         };
+        let Some(cited) = cited.filter(is_true) else { return Some(false) };
         self.inputs[index] = Inputs::Known(cited);
         Some(true)
     }
@@ -158,24 +166,27 @@ impl Inquiries {
         out.count(Counter::Inquiries, 1);
         let (proof, inputs) = replay.charge(at);
         replay.work += work::proof(replay.shape, 2 * inputs.len());
-        let (terms, generation, Replayed { entry, mixed, .. }) =
-            (&replay.terms, replay.generation, &replay.steps[&at]);
-        let inquiry =
-            Inquiry { suspect, terms: terms.clone(), generation, entry: entry.clone(), proof, inputs };
+        let (terms, generation, entry) =
+            (replay.terms.clone(), replay.generation, replay.steps[&at].entry.clone());
+        let mut inquiry = Inquiry { suspect, terms, generation, entry, proof, inputs, errors: None };
         if inquiry.is_complete() {
             return self.judge(inquiry).map(|(proof, _)| proof);
         }
+        inquiry.errors = (replay.terms.format() >= Format::Seven).then(|| replay.errors());
+        let (terms, Replayed { entry, mixed, .. }) = (&replay.terms, &replay.steps[&at]);
         self.opened += 1;
         let plan = terms.plan();
         let convicted =
             plan.plan.nodes().filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
         for (index, (input, packets)) in mixed.inputs.iter().zip(&inquiry.inputs).enumerate() {
-            let Inputs::Guessed(guessed) = packets else { continue };
+            let Inputs::Unknown(truth) = packets else { continue };
             let (feed, statement) = (replay.feed(entry, input), entry.parent(input).hash());
             let (slice, used) = (feed.packets.clone(), input.used.to_vec());
-            let guess = (terms.format() >= Format::Seven).then(|| Guess::of(&guessed.opening, &slice, &used));
-            let want = Want::Packets { statement, generation, slice, used, guess };
+            let truth = Vec::from_iter(truth.packets.chunks(replay.shape.packet_len()));
+            let sketch =
+                inquiry.errors.as_ref().and_then(|it| SketchTerms::new(&truth, it, self.asks.draw()));
+            let want = Want::Packets { statement, generation, slice, used, sketch };
             let holder = terms.stage(feed.parent).expect("an entry's parents fit the plan").node;
             self.asks.send(terms, (holder, &shunned), &want, (self.opened, index), out);
         }

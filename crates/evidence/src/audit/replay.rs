@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use rankcast_codec::{Shape, Truth, mix};
+use rankcast_codec::{Errors, Shape, Truth, mix};
 use rankcast_plan::{Feed, StageId};
 use rankcast_topology::Hash;
 
@@ -53,15 +53,15 @@ enum Origin {
 pub(super) enum Inputs {
     /// The parent's root vouches for them.
     Known(Cited),
-    /// The parent made other packets than the auditor computes, though perhaps only among those that were not used.
-    Guessed(Cited),
+    /// The parent made others than the auditor can compute. These are the true ones.
+    Unknown(Cited),
 }
 
 impl Inputs {
     pub fn known(self) -> Option<Cited> {
         match self {
             Self::Known(cited) => Some(cited),
-            Self::Guessed(_) => None,
+            Self::Unknown(_) => None,
         }
     }
 }
@@ -178,6 +178,16 @@ impl Replay {
         !self.fits(at, Origin::True)
     }
 
+    /// The errors in what came.
+    pub fn errors(&mut self) -> Errors {
+        let len = self.shape.packet_len();
+        self.work += work::packets(self.shape, self.received.len());
+        Errors::between(self.received.iter().filter_map(|(at, index, packet)| {
+            let truth = self.made.get(&(*at, Origin::True))?.0.chunks(len).nth(usize::from(*index))?;
+            (packet.len() == len).then_some((truth, &packet[..]))
+        }))
+    }
+
     /// The places of a statement's parents, one for each input.
     pub fn parents(&self, at: Place) -> Vec<Place> {
         let Replayed { entry, mixed, .. } = &self.steps[&at];
@@ -196,9 +206,10 @@ impl Replay {
 
     fn cite(&mut self, entry: &Entry, input: &Input) -> Inputs {
         let parent = place(entry.parent(input));
-        let origin = if self.differs(parent) { Origin::Apparent } else { Origin::True };
-        let inputs = if self.fits(parent, origin) { Inputs::Known } else { Inputs::Guessed };
-        let ((made, tree), len) = (&self.made[&(parent, origin)], self.shape.packet_len());
+        let origin = [Origin::True, Origin::Apparent].into_iter().find(|&origin| self.fits(parent, origin));
+        let inputs = if origin.is_some() { Inputs::Known } else { Inputs::Unknown };
+        let (made, tree) = &self.made[&(parent, origin.unwrap_or(Origin::True))];
+        let len = self.shape.packet_len();
         let packets: Vec<_> = self.indices(entry, input).map(|index| &made[index * len..][..len]).collect();
         let mut opening = Vec::new();
         tree.open(&self.feed(entry, input).packets, &mut opening);

@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use rankcast_topology::{Hash, LinkId, or_default_at_end};
 use rankcast_wire::{Action, Counter, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::guess::Guess;
+use super::sketch::{MOST_COLUMNS, Sketch, SketchTerms};
 use crate::{Cited, MAX_PROOF_BYTES};
 
 /// A bit for each packet of the widest slice.
@@ -48,9 +47,9 @@ pub enum Want {
         slice: Range<u8>,
         /// As in [`crate::Input::used`].
         used: Vec<u8>,
-        /// From format 7: what the auditor takes those packets to be.
+        /// From format 7: when less than the whole packets will do.
         #[serde(deserialize_with = "or_default_at_end", skip_serializing_if = "Option::is_none")]
-        guess: Option<Guess>,
+        sketch: Option<SketchTerms>,
     },
 }
 
@@ -59,8 +58,18 @@ pub enum Want {
 pub enum Found {
     /// For [`Want::Packets`].
     Packets(Cited),
-    /// The guess was right. This is the opening, without the leaves that the auditor can compute.
-    Hashes(Bytes),
+    /// The same, where the request's [`SketchTerms`] are met.
+    Sketch(Sketch),
+}
+
+impl Found {
+    /// The bytes that it counts for against a link's share.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::Packets(cited) => cited.packets.len(),
+            Self::Sketch(sketch) => sketch.size(),
+        }
+    }
 }
 
 impl Message {
@@ -68,6 +77,7 @@ impl Message {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         match Some(bytes).filter(|bytes| bytes.len() <= MAX_PROOF_BYTES).and_then(decode)? {
             Self::Ask(_, Want::Packets { used, .. }) if used.len() > MAX_USED_BYTES => None,
+            Self::Ask(_, Want::Packets { sketch: Some(it), .. }) if it.columns.len() > MOST_COLUMNS => None,
             message => Some(message),
         }
     }

@@ -8,7 +8,7 @@ use rankcast_wire::Time;
 use super::{Route, patience};
 use crate::statement::offsets;
 
-/// The most requests that are open for one link: as many as its quota admits in a second, and at once.
+/// The most requests that are open for one link: many times what an honest crowd has on its way at once.
 const MOST_OPEN: usize = 3_000;
 /// Covers an answer's route and lengths, and the 8 KiB that open the widest slice.
 const BESIDE_PACKETS: usize = 10 << 10;

@@ -30,6 +30,16 @@ pub fn emission_root<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>
     Tree::over(format, packets).root
 }
 
+/// The leaves of some packets, which come with their indices.
+pub(crate) fn leaves<'a>(
+    format: Format,
+    packets: impl Iterator<Item = (usize, &'a [u8])>,
+) -> SmallVec<[u8; LANES * HASH]> {
+    let mut leaves = SmallVec::new();
+    hash_all(format, hashing::LEAF, packets, |hashes| leaves.extend_from_slice(hashes));
+    leaves
+}
+
 /// A whole tree.
 #[derive(Clone, Debug)]
 pub(crate) struct Tree {
@@ -145,9 +155,8 @@ impl Opening {
 
     /// For each packet, whether the root vouches for it at its index.
     pub fn vouches(&self, packets: &[(u8, Bytes)]) -> SmallVec<[bool; LANES]> {
-        let items = packets.iter().map(|(index, packet)| (usize::from(*index), &packet[..]));
-        let mut actual = SmallVec::<[u8; LANES * HASH]>::new();
-        hash_all(self.format, hashing::LEAF, items, |hashes| actual.extend_from_slice(hashes));
+        let actual =
+            leaves(self.format, packets.iter().map(|(index, packet)| (usize::from(*index), &packet[..])));
         let matches =
             |((index, _), leaf): (&(u8, Bytes), &[u8; HASH])| self.leaf(usize::from(*index)) == Some(leaf);
         packets.iter().zip(actual.as_chunks().0).map(matches).collect()

@@ -38,6 +38,14 @@ fn a_second_liar_is_convicted_with_packets_fetched_around_it() {
     assert_eq!(desk.convicted(), names(&["a", "c"]));
 }
 
+/// The auditor then has not seen the errors in the honest relay's packets, so no sketch of them would do.
+#[test]
+fn so_is_one_that_takes_the_first_ones_errors_out() {
+    let grid = Grid::new("s>a a>b b>c c>x");
+    let desk = run(&grid, &[("a", Act::Lies(2)), ("c", Act::Launders)], &[], 1);
+    assert_eq!(desk.convicted(), names(&["a", "c"]));
+}
+
 #[test]
 fn a_liar_behind_an_accomplice_is_unverifiable_until_it_lies_without_cover() {
     let grid = Grid::new("s>a a>b b>x");

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use rankcast_codec::{Truth, craft::RandomError};
+use rankcast_codec::{Truth, craft::RandomError, mix};
 use rankcast_evidence::{
     Arrival, Emitter, Finding, Intake, Job, Proof, Sent, Terms, Trail,
     craft::{Lie, Malformation, Rewrite},
@@ -24,6 +24,8 @@ pub enum Act {
     Restarts,
     /// Signs an error of this rank.
     Lies(usize),
+    /// Takes earlier errors out, and signs one of its own.
+    Launders,
     /// Signs the truth and two lies, and hands them out at random.
     Equivocates,
     Malforms(Malformation),
@@ -165,9 +167,14 @@ impl Flight {
         let (mut rewrite, _) = Rewrite::new(&honest.sent.emission.voucher(&(0..1))).unwrap();
         for (&generation, packets) in &mut variant.packets {
             let rank = if let Act::Lies(rank) = act { rank } else { 1 };
-            let error = RandomError::new(self.terms.shape(generation).unwrap(), rank, &mut self.rng);
+            let shape = self.terms.shape(generation).unwrap();
+            let error = RandomError::new(shape, rank, &mut self.rng);
+            let truth = Truth::new(shape, self.batches[usize::from(generation)].payload());
             for packet in packets.iter_mut() {
                 let mut altered = packet.to_vec();
+                if act == Act::Launders {
+                    mix(&packet[..shape.n], &Vec::from_iter(truth.packets()), &mut altered, packet.len());
+                }
                 error.add_to(&mut altered, &mut self.rng);
                 *packet = altered.into();
             }

@@ -42,7 +42,10 @@ impl Confessions {
         };
         let (lie, honest, _) = &self.lies[at];
         let cited = lie.cite(*generation, slice, used);
-        self.pending = cited.and_then(|Cited { opening, packets }| want.answer(opening, || Some(packets)));
+        self.pending = cited.map(|Cited { opening, packets }| {
+            let count = used.iter().map(|bits| bits.count_ones() as usize).sum::<usize>();
+            want.answer(opening, &Vec::from_iter(packets.chunks((packets.len() / count.max(1)).max(1))))
+        });
         let Some(found) = self.pending.take_if(|_| at < KEPT) else {
             let Want::Packets { statement, .. } = &mut want;
             *statement = *honest;

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use rankcast_lab::{liar, scenario::Liar};
 use rankcast_topology::{Role, Sample};
-use rankcast_wire::Counter;
+use rankcast_wire::{Counter, Event};
 
 use crate::{
     rig::{Leave, Rig},
@@ -76,4 +76,26 @@ fn a_brief_second_liar_is_named_though_only_one_of_its_crowd_is_up() {
         assert_ne!(named, ["first"], "the second liar is not named by x{witness}");
         assert_eq!(named, ["first", "second"]);
     }
+}
+
+#[test]
+fn a_crowd_clears_the_honest_relays_below_a_liar_with_few_bytes() {
+    let mut sample = crowd_below(&["liar", "child", "a", "b", "c", "edge"]);
+    sample.draft.quarantine = false;
+    let leave = Arc::new(Leave::default());
+    let script = [(Liar::errors("liar".into(), 2), leave.clone() as _)];
+    let mut rig =
+        rig_with(&sample, &["liar"], move |honest, me, lane| liar::wrap(honest, me, lane, 1, &script));
+    rig.load(500);
+    leave.0.store(20, Relaxed);
+    rig.load(500);
+    rig.wait(2000);
+    assert_eq!(named(&mut rig), ["liar"]);
+    assert!(!rig.events.iter().any(|(_, event)| matches!(event, Event::Unverifiable { .. })));
+    let total = |counter| rig.mesh.nodes.keys().map(|&node| rig.world.counters(node)[counter]).sum::<u64>();
+    let (inquiries, bytes) = (total(Counter::Inquiries), total(Counter::InquiryBytes));
+    assert!(
+        inquiries > 10 * CROWD as u64 && bytes < 1_000 * inquiries,
+        "{bytes} B for {inquiries} inquiries"
+    );
 }

@@ -82,7 +82,7 @@ fn accomplices_that_ask_and_answer_across_a_trunk_leave_it_room_for_repairs() {
             let used = vec![!0; 8];
             Message::Ask(
                 route,
-                Want::Packets { statement: Hash::default(), generation: 0, slice: 0..64, used, guess: None },
+                Want::Packets { statement: Hash::default(), generation: 0, slice: 0..64, used, sketch: None },
             )
         };
         match beat.map(|beat| (beat / 50, beat % 50)) {
