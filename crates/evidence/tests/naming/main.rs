@@ -8,4 +8,5 @@ mod flight;
 mod grid;
 mod proofs;
 mod properties;
+mod requests;
 mod trails;
