@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankcast_evidence::{Finding, Job, Sighting, Verdict, craft::Malformation, narrow};
-use rankcast_topology::{Hash, LinkId, NodeId, Sample, StreamId};
+use rankcast_topology::{Format, Hash, LinkId, NodeId, Sample, StreamId};
 use rankcast_wire::Counter;
 
 use crate::{
@@ -44,6 +44,18 @@ fn so_is_one_that_takes_the_first_ones_errors_out() {
     let grid = Grid::new("s>a a>b b>c c>x");
     let desk = run(&grid, &[("a", Act::Lies(2)), ("c", Act::Launders)], &[], 1);
     assert_eq!(desk.convicted(), names(&["a", "c"]));
+}
+
+#[test]
+fn sketches_are_asked_for_only_from_format_7() {
+    for format in [Format::Six, Format::Seven] {
+        let grid = Grid::in_format("s>a a>b b>c c>x", format);
+        let desk = run(&grid, &[("a", Act::Lies(1)), ("c", Act::Lies(1))], &[], 1);
+        assert_eq!(
+            (desk.convicted(), desk.sketches_asked > 0),
+            (names(&["a", "c"]), format == Format::Seven)
+        );
+    }
 }
 
 #[test]

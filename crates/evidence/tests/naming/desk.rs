@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use rankcast_evidence::{Auditor, Job, Proof, Verdict, Witness};
+use rankcast_evidence::{
+    Auditor, Job, Proof, Verdict, Witness,
+    fetch::{Message, Want},
+};
 use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{Action, Event, Lane, Outbox};
 
@@ -21,6 +24,8 @@ pub struct Desk<'a> {
     /// A relay with none neither answers nor forwards.
     witnesses: BTreeMap<NodeId, Witness>,
     pub verdicts: Vec<Verdict>,
+    /// How often a request for a sketch has crossed a link.
+    pub sketches_asked: usize,
 }
 
 impl<'a> Desk<'a> {
@@ -28,7 +33,7 @@ impl<'a> Desk<'a> {
         let relays = grid.stages[1..].iter().map(|stage| node(stage)).filter(|relay| !silent.contains(relay));
         let witnesses = relays.map(|relay| grid.identity(relay)).map(|me| (me.node, Witness::new(&me)));
         let (auditor, out) = (Auditor::new(&grid.identity("x")), Outbox::new(Lane::Audit));
-        Self { grid, auditor, out, witnesses: witnesses.collect(), verdicts: Vec::new() }
+        Self { grid, auditor, out, witnesses: witnesses.collect(), verdicts: Vec::new(), sketches_asked: 0 }
     }
 
     /// Audits one generation of a flight that has just gone by.
@@ -56,6 +61,11 @@ impl<'a> Desk<'a> {
                     self.verdicts.extend(self.auditor.message(link, &bytes, &mut self.out));
                 }
                 Some((from, Action::Message { link, bytes, .. })) => {
+                    let asks = matches!(
+                        Message::read(&bytes),
+                        Some(Message::Ask(_, Want::Packets { sketch: Some(_), .. }))
+                    );
+                    self.sketches_asked += usize::from(asks);
                     let to = mesh.neighbour(from, link).unwrap().node;
                     let mut out = Outbox { now: self.out.now, ..Outbox::new(Lane::Stream(StreamId(0))) };
                     self.witnesses.entry(to).and_modify(|witness| witness.message(link, &bytes, &mut out));

@@ -69,7 +69,10 @@ impl Grid {
         }
         let edges: Vec<_> =
             edges.into_iter().map(|(from, to)| format!("{}>{}", stages[from], stages[to])).collect();
-        Self::in_format(&edges.join(" "), *[Format::One, Format::Four, Format::Five].choose(rng).unwrap())
+        Self::in_format(
+            &edges.join(" "),
+            *[Format::One, Format::Four, Format::Five, Format::Seven].choose(rng).unwrap(),
+        )
     }
 
     /// The same, under a plan in which these stages must copy.
