@@ -47,8 +47,21 @@ With one stream of 500 a second, 53 relays and 300 receivers, computing and gues
 
 **A wrong guess.** We took the guess to be enough after that last run. But a relay needs an extra input now and then, and a receiver sometimes has packets from two emissions. It then fetched whole packets for several suspects, each over a long route.
 
+## A second reading
+
+A second reader went through the change for three things, and ran it again.
+
+**Can an honest relay be named?** No more than before. Whatever is computed or sketched must fit the parent's signed root, and the proof is then verified as any other. But the properties that show this on random meshes drew only formats without sketches. They now draw format 7 too, and held for 1,000 cases each.
+
+**Are second liars named as surely?** We ran the 21 scenarios with second liars or colluders on fresh seeds, 12 of each, or 3 of the five heavy ones, with the change and on a slightly older tree without it. Every liar was named in all 207 runs of each build, and no honest relay was. The slowest naming of a scenario moved by over 0.05 s in two: from 0.11 to 0.03 s at half rank, and from 1.12 to 1.32 s at the full rate with no quarantine, where the median fell from 1.02 to 0.88.
+Three of those scenarios held on real processes too.
+
+**What can a hostile receiver do?** It found one thing. A link's quota counted the bytes of an answer, and a sketch is short, though its checksums read all the packets four times. With the quota in quarters of a kilobyte, a link got 2,000 short answers at once, where it used to get 1,000 messages of any kind. An answer now counts for at least a kilobyte. Terms with any columns at all get one answer at most, and cause no panic.
+
+With that, and on a later tree, the whole grid's run took 76 MB for 37,001 inquiries, and dropped 45 messages. One receiver listed one honest relay as `unverifiable`, which was no child of the liar. We did not find which of the two changes moved the figure.
+
 ## What is left
 
-- The aim was 50 MB however many receivers see the lie. It is 67, and still grows with their number, at 75 KB each. Hedged requests by a second route are about a third of it. They stay, as a suspect can drop the first.
+- The aim was 50 MB however many receivers see the lie. It is 67 to 76, and still grows with their number, at about 80 KB each. Hedged requests by a second route are about a third of it. They stay, as a suspect can drop the first.
 - Every node still gets the proof, which is about 70 KB and its plan. That is not in these bytes.
 - Sketches need topology format 7. Under format 6 only the computing applies.
