@@ -6,7 +6,7 @@
 use std::{future::poll_fn, io, path::Path, pin::pin, time::Duration};
 
 use prost::Message;
-use rankcast_ring::{Receiver, Sender};
+use rankcast_ring::{PeerPatience, Receiver, Sender};
 use tokio::{net::UnixStream, sync::watch, task::AbortHandle};
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status};
@@ -40,10 +40,16 @@ impl RingCall {
         Ok(rings.ok().map(|(sender, receiver)| Self { sender, receiver, watch }))
     }
 
+    pub(crate) fn node_patience(&self) -> PeerPatience {
+        self.sender.peer_patience()
+    }
+
     /// Sends `requests` from a task of its own, for as long as the replies are kept, and waits for the call to open.
-    pub(crate) async fn start<R: Message + Default>(
+    /// One that `can_wait` does not wake a patient node, and gets no reply.
+    pub(crate) async fn start<Q: Message + 'static, R: Message + Default>(
         self,
-        requests: impl Stream<Item: Message> + Send + 'static,
+        requests: impl Stream<Item = Q> + Send + 'static,
+        can_wait: fn(&Q) -> bool,
     ) -> Result<Replies<R>, Status> {
         let Self { mut sender, receiver, watch } = self;
         let (count, asking) = watch::channel(Duration::ZERO);
@@ -53,6 +59,10 @@ impl RingCall {
                 let (length, fill) =
                     (request.encoded_len(), |mut bytes: &mut [u8]| request.encode_raw(&mut bytes));
                 poll_fn(|context| sender.poll_send(context, length, fill)).await?;
+                if can_wait(&request) {
+                    sender.flush_unless_patient();
+                    continue;
+                }
                 sender.flush();
                 let before = std::mem::replace(&mut sent, clock::now());
                 count.send_modify(|asking| *asking += sent.saturating_sub(before).min(clock::INTERVAL));

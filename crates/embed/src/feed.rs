@@ -340,6 +340,11 @@ impl Feed {
         }
     }
 
+    /// Whether a publisher waits for receipts, which need to hear of each batch as it is read. A change wakes a reader that waits.
+    pub fn is_awaited(&self) -> bool {
+        self.queue.is_awaited()
+    }
+
     /// Each stream that has begun, and the first number that the last reader has not had of it.
     pub fn reached(&self) -> impl Iterator<Item = (&str, Seq)> {
         self.streams.iter().filter(|stream| stream.reached > 0).map(|stream| (&*stream.name, stream.reached))

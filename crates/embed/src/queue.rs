@@ -78,6 +78,8 @@ struct Subscription {
     /// The turn and the arrival of its next batch, if that has been held back for a tie.
     held: Option<(u64, Time)>,
     told: Option<StreamState>,
+    /// Whether a publisher waits for receipts.
+    is_awaited: bool,
     ages: Ages,
 }
 
@@ -204,6 +206,10 @@ impl Queue {
         self.lock().streams[stream].ages.ties.clone()
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.lock().streams.iter().any(|stream| stream.is_awaited)
+    }
+
     pub fn tie_changes(&self) -> u64 {
         self.lock().tie_changes
     }
@@ -256,6 +262,7 @@ impl Shared {
         self.recalled.retain(|&recalled| recalled != stream);
         let subscription = &mut self.streams[stream];
         (subscription.inlets, subscription.history) = (subscription.inlets + 1, 0);
+        subscription.is_awaited = false;
         subscription.inlets
     }
 
@@ -438,6 +445,7 @@ impl Inlet {
                 shared.recall_below(self.stream, before)
             }
             Answer::History(history) => shared.streams[self.stream].history = history,
+            Answer::Awaited(is_awaited) => shared.streams[self.stream].is_awaited = is_awaited,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
             Answer::Ties(ties) => shared.tie(self.stream, ties),
             // What is lent is out of reach, so its reader has to subscribe again.

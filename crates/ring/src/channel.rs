@@ -140,12 +140,46 @@ impl Sender {
         }
     }
 
+    /// Like [`flush`](Self::flush), for messages that can wait. A [patient](Patience) receiver takes them when it next looks.
+    pub fn flush_unless_patient(&mut self) {
+        fence(SeqCst);
+        if !self.peer_patience().is_set() {
+            self.flush();
+        }
+    }
+
+    /// What the receiver says of its patience.
+    pub fn peer_patience(&self) -> PeerPatience {
+        PeerPatience(self.bell.peer.clone())
+    }
+
     /// Ready once the receiver is gone. Poll it only while no [`poll_send`](Self::poll_send) waits.
     pub fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<()> {
         while !self.bell.is_closed {
             ready!(self.bell.poll(context));
         }
         Poll::Ready(())
+    }
+}
+
+/// Says whether a receiver will look for messages that can wait, so that they need not wake it.
+pub struct Patience(OwnWords);
+
+impl Patience {
+    /// One that ends its patience must then look, as a message may have come just before.
+    pub fn set(&self, is_patient: bool) {
+        self.0.store(Word::IsPatient, is_patient.into());
+        fence(SeqCst);
+    }
+}
+
+/// The sender's view of a [`Patience`].
+pub struct PeerPatience(PeerRegion);
+
+impl PeerPatience {
+    /// Whether the receiver is patient.
+    pub fn is_set(&self) -> bool {
+        self.0.load(Word::IsPatient) == 1
     }
 }
 
@@ -163,6 +197,16 @@ impl Receiver {
         self.taken >= TURN_BYTES
     }
 
+    /// It is not patient until this says so.
+    pub fn patience(&self) -> Patience {
+        Patience(self.bell.own.clone())
+    }
+
+    /// The next message, if one is there. Any task that waits in [`poll_recv`](Self::poll_recv) goes on waiting.
+    pub fn try_recv(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(self.reader.pop()?.inspect(|_| self.bell.ring(Word::WaitsForRoom)))
+    }
+
     /// The next message, or `None` after the last of a sender that is gone.
     pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let (taken, mut is_announced) = (std::mem::take(&mut self.taken), false);
@@ -171,8 +215,7 @@ impl Receiver {
             return Poll::Pending;
         }
         loop {
-            if let Some(message) = self.reader.pop()? {
-                self.bell.ring(Word::WaitsForRoom);
+            if let Some(message) = self.try_recv()? {
                 self.taken = taken + message.len() + MESSAGE_BYTES;
                 return Poll::Ready(Ok(Some(message)));
             } else if self.bell.is_closed {

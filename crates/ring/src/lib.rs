@@ -15,7 +15,7 @@ mod handshake;
 pub mod queue;
 mod region;
 
-pub use channel::{Receiver, Sender};
+pub use channel::{Patience, PeerPatience, Receiver, Sender};
 pub use handshake::{Offer, connect};
 pub use region::{OwnRegion, PeerRegion};
 

@@ -47,6 +47,8 @@ pub enum Word {
     WaitsForData,
     /// How many times it has waited for room.
     WaitsForRoom,
+    /// 1 while a message that can wait need not wake it.
+    IsPatient,
 }
 
 /// A mapping of [`REGION_BYTES`] of a file that cannot shrink.

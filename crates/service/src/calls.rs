@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, outcome, rankcast_server::Rankcast};
 use rankcast_node::Handle;
+use rankcast_ring::Patience;
 use rankcast_wire::{
     Lane,
     api::{self, Answer},
@@ -65,6 +66,7 @@ impl Calls {
         client: &Identity,
         consumes: bool,
         requests: Requests<proto::SubscribeRequest>,
+        patience: Option<Patience>,
     ) -> Result<<Self as Rankcast>::SubscribeStream, Status> {
         subscribe::open(
             &self.node,
@@ -72,6 +74,7 @@ impl Calls {
             consumes.then_some(client),
             self.quotas.open(&self.node, client)?,
             requests,
+            patience,
         )
         .await
     }
@@ -158,7 +161,7 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
         let client = caller(&request)?.clone();
-        self.open_subscribe(&client, false, request.into_inner().boxed()).await.map(Response::new)
+        self.open_subscribe(&client, false, request.into_inner().boxed(), None).await.map(Response::new)
     }
 
     async fn consume(
@@ -166,7 +169,7 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::ConsumeStream> {
         let owner = caller(&request)?.clone();
-        self.open_subscribe(&owner, true, request.into_inner().boxed()).await.map(Response::new)
+        self.open_subscribe(&owner, true, request.into_inner().boxed(), None).await.map(Response::new)
     }
 
     async fn get_ties(&self, request: Request<proto::TiesRequest>) -> Reply<proto::TiesReply> {

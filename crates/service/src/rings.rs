@@ -1,8 +1,8 @@
 //! Streaming calls from this machine, through shared memory. `rankcast_client`'s module of this name has the other end.
 //!
 //! A call is the same stream of replies as under gRPC. A lane that has news for a subscription polls that stream itself,
-//! so a batch reaches its subscriber's process with no thread between. Only the call's task reads what the client sends,
-//! or waits for it.
+//! so a batch reaches its subscriber's process with no thread between. The lane also takes the client's reports of
+//! reading. Only the call's task takes longer requests, or waits for any.
 
 use std::{
     future::poll_fn,
@@ -34,6 +34,8 @@ use crate::{
 
 /// So many replies are written at a stretch, which is about a ring of the largest. Then others get the thread.
 const TURN_REPLIES: usize = 6;
+/// A lane takes so many requests in a row, of so many bytes each. A report of reading is that short.
+const ON_LANE: (usize, usize) = (4, 32);
 
 /// Serves a connection's one call. A client that is turned away here is told why when it tries gRPC.
 pub async fn serve(
@@ -52,19 +54,35 @@ pub async fn serve(
         Ok(answer(calls.open_publish(&who, connection, requests(receiver, on_lane)).await, sender, None)
             .await?)
     } else {
-        let requests = requests(receiver, Arc::clone(&on_lane));
-        Ok(answer(calls.open_subscribe(&who, method == "Consume", requests).await, sender, Some(on_lane))
-            .await?)
+        let (patience, requests) = (receiver.patience(), requests(receiver, Arc::clone(&on_lane)));
+        let opened = calls.open_subscribe(&who, method == "Consume", requests, Some(patience)).await;
+        Ok(answer(opened, sender, Some(on_lane)).await?)
     }
 }
 
-/// While `on_lane`, there seem to be none. The waker of the task's last poll still stands.
+/// While `on_lane`, it gives a few short ones, and leaves the rest to the task. The waker of that one's last poll still stands.
 fn requests<Q: Message + Default>(mut receiver: Receiver, on_lane: Arc<AtomicBool>) -> Requests<Q> {
+    let (mut held, mut in_a_row) = (None, 0);
     let next = move |context: &mut Context<'_>| {
-        if on_lane.load(Relaxed) {
-            return Poll::Pending;
-        }
-        let request = ready!(receiver.poll_recv(context)).transpose().map(|bytes| Ok(Q::decode(bytes?)?));
+        let taken = std::mem::take(&mut in_a_row);
+        let bytes = if on_lane.load(Relaxed) {
+            let Some(bytes) = held.take().or_else(|| receiver.try_recv().transpose()) else {
+                return Poll::Pending;
+            };
+            if taken == ON_LANE.0 || !bytes.as_ref().is_ok_and(|bytes| bytes.len() <= ON_LANE.1) {
+                held = Some(bytes);
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            in_a_row = taken + 1;
+            Some(bytes)
+        } else {
+            match held.take() {
+                None => ready!(receiver.poll_recv(context)).transpose(),
+                held => held,
+            }
+        };
+        let request = bytes.map(|bytes| Ok(Q::decode(bytes?)?));
         Poll::Ready(
             request.map(|it: io::Result<_>| it.map_err(|cause| Status::invalid_argument(cause.to_string()))),
         )

@@ -20,6 +20,7 @@ use rankcast_client::{
 use rankcast_embed::{Delivery, Event, Feed, FeedOptions, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
 use rankcast_order::Head;
+use rankcast_ring::Patience;
 use rankcast_topology::Signed;
 use rankcast_wire::{api::NO_ROOM, decode};
 use tonic::{Code, Status};
@@ -41,13 +42,14 @@ const TO_SAVE: Duration = Duration::from_millis(250);
 /// A client that has been told to subscribe again has done so by then, unless it is far away.
 const TO_RETURN: Duration = Duration::from_secs(2);
 
-/// A call of `Consume` has an `owner`.
+/// A call of `Consume` has an `owner`, and one through a ring has `patience`.
 pub async fn open(
     node: &Handle,
     tied: &TiedCalls,
     owner: Option<&Identity>,
     quota: Quota,
     mut requests: Requests<proto::SubscribeRequest>,
+    patience: Option<Patience>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
     let mut first = requests.try_next().await?.unwrap_or_default();
     let clock = PeerClock::new(first.clock_us, now().into());
@@ -79,6 +81,8 @@ pub async fn open(
         receiver: consuming.as_ref().map(|_| readings::receiver_id(node)),
         consuming,
         requests: requests.fuse(),
+        // What a consumer has read decides what its successor is warned of.
+        patience: patience.filter(|_| owner.is_none()),
         clock,
         window,
         leases,
@@ -110,6 +114,8 @@ struct Call {
     /// The receiver's id, until a consumer has been told it.
     receiver: Option<String>,
     requests: Fuse<Requests<proto::SubscribeRequest>>,
+    /// Set while no publisher waits for receipts, so that reports of reading wake nobody.
+    patience: Option<Patience>,
     clock: PeerClock,
     window: Option<Window>,
     /// The end of each stream's lease as it was last sent, if the client takes leases.
@@ -132,11 +138,15 @@ struct Call {
 
 impl Call {
     fn take_requests(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
+        self.patience.iter().for_each(|it| it.set(!self.is_cut_short && !self.feed.is_awaited()));
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
-            self.clock.hear(request.clock_us, now().into());
-            self.ties.iter_mut().for_each(|ties| ties.hear(request.clock_us, now()));
-            self.heard_us = request.clock_us;
+            // Such a one may have lain in the ring, and its clock would make ages too high.
+            if !request.only_read {
+                self.clock.hear(request.clock_us, now().into());
+                self.ties.iter_mut().for_each(|ties| ties.hear(request.clock_us, now()));
+                (self.heard_us, self.owed) = (request.clock_us, self.owed || self.window.is_some());
+            }
             for stream in &self.own_streams(&request.leave) {
                 self.feed.leave(stream);
                 self.consuming.iter_mut().for_each(|consuming| consuming.leave(stream));
@@ -144,7 +154,6 @@ impl Call {
             if let Some(window) = &mut self.window {
                 self.feed.confirm(window.advance(request.read));
                 self.consuming.iter().for_each(|consuming| consuming.note_alive(&self.feed, true));
-                self.owed = true;
             }
         }
         Ok(())

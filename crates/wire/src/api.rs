@@ -215,6 +215,8 @@ pub enum Answer {
     /// To a timely subscription: the batches below this number have outlived the retention time, so whoever holds any back
     /// must not hand them on.
     Outlived(Seq),
+    /// To a subscription that sends [`Request::Read`]: whether a publisher now waits for receipts. At first none does.
+    Awaited(bool),
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

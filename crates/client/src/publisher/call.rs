@@ -67,7 +67,7 @@ impl Call {
         let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
         let outgoing = UnboundedReceiverStream::new(outgoing);
         let replies = match RingCall::connect(source, "Publish", to_notice).await? {
-            Some(call) => call.start(outgoing).await?,
+            Some(call) => call.start(outgoing, |_| false).await?,
             None => client.0.publish(outgoing).await?.into(),
         };
         Ok(Self {

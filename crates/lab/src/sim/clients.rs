@@ -326,7 +326,14 @@ impl Clients {
                 self.next_histories.insert((node, stream, reader), history);
                 return;
             }
-            (_, Answer::Ties(_) | Answer::ClockLost | Answer::Cancelled { .. } | Answer::Outlived(_)) => {
+            (
+                _,
+                Answer::Ties(_)
+                | Answer::ClockLost
+                | Answer::Cancelled { .. }
+                | Answer::Outlived(_)
+                | Answer::Awaited(_),
+            ) => {
                 return;
             }
             _ => {}

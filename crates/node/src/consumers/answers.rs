@@ -71,8 +71,9 @@ struct Journal {
     is_synced: bool,
 }
 
-/// The journals that have been written to, and where each ends.
-type Ends = BTreeMap<(StreamId, Journal), u64>;
+/// The journals that have been written to, each with where it ends. One that needs no sync stays open, as opening a file
+/// costs as much as a write.
+type Ends = BTreeMap<(StreamId, Journal), (u64, Option<File>)>;
 
 impl Answers {
     pub fn load(
@@ -194,16 +195,18 @@ impl Files {
         record: Vec<u8>,
     ) -> io::Result<()> {
         let [old, kind] = journal.kinds;
-        let end = ends.entry((stream, journal)).or_insert_with(|| self.read(stream, kind).1);
+        let (end, open) = ends.entry((stream, journal)).or_insert_with(|| (self.read(stream, kind).1, None));
         if *end >= journal.bytes {
             if journal.is_synced {
                 self.create(stream, kind)?.sync_data()?;
             }
             fs::rename(self.path(stream, kind), self.path(stream, old))?;
-            *end = 0;
+            (*end, *open) = (0, None);
         }
         let record = self.seal(stream, record.into());
-        self.create(stream, kind)?.write_all_at(&record, *end)?;
+        let file = open.take().map_or_else(|| self.create(stream, kind), Ok)?;
+        file.write_all_at(&record, *end)?;
+        *open = (!journal.is_synced).then_some(file);
         *end += record.len() as u64;
         lock(&self.unsynced).extend(journal.is_synced.then_some(stream));
         Ok(())

@@ -37,7 +37,8 @@ impl Callers {
             | Answer::Ties(_)
             | Answer::ClockLost
             | Answer::Cancelled { .. }
-            | Answer::Outlived(_),
+            | Answer::Outlived(_)
+            | Answer::Awaited(_),
         ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);

@@ -142,6 +142,10 @@ impl Responder {
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
     pub fn pump(&mut self, sight: impl FnOnce() -> Sight, out: &mut Outbox) -> BTreeSet<Seq> {
+        let is_awaited = self.queries.standing(out.now).is_some();
+        for ticket in self.readers.untold(is_awaited) {
+            out.reply(api::Reply { ticket, answer: api::Answer::Awaited(is_awaited) });
+        }
         if self.deadline().is_none_or(|due| out.now < due) {
             return BTreeSet::new();
         }

@@ -40,6 +40,8 @@ struct Reader {
     next: Option<Seq>,
     /// How far its progress has been entered, or 0 before it has begun.
     entered: Seq,
+    /// What it was last told of whether a publisher waits for it.
+    is_awaited: bool,
 }
 
 impl Readers {
@@ -107,6 +109,14 @@ impl Readers {
             self.read.remove(lowest.clone());
         }
         [&mut self.gapped, &mut self.joined_past].into_iter().for_each(bound);
+    }
+
+    /// The subscriptions that report their reading, and have yet to be told this.
+    pub fn untold(&mut self, is_awaited: bool) -> impl Iterator<Item = Ticket> {
+        let reporting = self.by_ticket.iter_mut().filter(|(_, it)| it.next.is_some_and(|next| next > 0));
+        reporting.filter_map(move |(&ticket, reader)| {
+            (std::mem::replace(&mut reader.is_awaited, is_awaited) != is_awaited).then_some(ticket)
+        })
     }
 
     pub fn needed(&self) -> Option<Seq> {
