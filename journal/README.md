@@ -165,7 +165,8 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [lane-cost](lane-cost.md): What a batch costs in a lane. Relays became 1.5 times cheaper than in 0.4.0, and receivers 1.6. The aims were missed.
 - [full-rate](full-rate.md): One receiver at 12,000 batches a second. It fell from 165–180 µs a batch to 70–76.
 - [lone-flights](lone-flights.md): What one lone flight touches at a receiver. It became 1.4 times cheaper, against an aim of 2.5.
-- [receiver-cost](receiver-cost.md): What a receiver's batch costs, and a design to lower that. None of it is built.
+- [receiver-cost](receiver-cost.md): What a receiver's batch costs. Reports of reading that wake nobody, and a file that stays open, save 9% in lone flights.
+- [profile-guided-builds](profile-guided-builds.md): Releases are built by a profile, in place of a list of functions. Sources and keepers cost about a fifth less, receivers 15% and relays 10%.
 - [full-flights](full-flights.md): What limits full flights. Batches became up to 8% cheaper. Both aims were missed.
 - [cold-memory](cold-memory.md): Cold memory is only a twentieth of a relay. Our guess that it was the cause was wrong.
 - [source-and-keepers](source-and-keepers.md): What a source and its keepers cost. A keeper became 1.5 times cheaper, and a source 1.4.

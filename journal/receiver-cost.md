@@ -1,6 +1,6 @@
 # What a receiver's batch costs, and what could go
 
-This is an account and a design. **None of it is built.** It follows [lone flights](lone-flights.md).
+This is an account, a design, and [what is built of it](#what-is-built). It follows [lone flights](lone-flights.md).
 
 ## The account
 
@@ -41,6 +41,28 @@ So receipts stay as prompt as they are, and no timer polls. A peer of an older r
 **Consumers' saves.** Beside a large file of consumers, a small one should hold only those that have changed, bound to the large one's hash.
 
 **Once for a round.** Handing batches to the subscriptions, and the work that follows each input, take about 10 µs in full flights. They run nearly once for each batch, and could run once for a round.
+
+## What is built
+
+**Reports of reading wake nobody while no publisher waits.** The design above had a count in the ring's header. It proved simpler to leave the report an ordinary request, and only not to ring the bell. The lane already writes to a client's ring itself, so it takes the waiting report as it sends the next batch.
+The node says in a word of the ring whether it is patient. It is not while a query for receipts stands, so receipts are as prompt as before. An older node never says so.
+
+Three things would have gone wrong with the plain idea, and were found by reading.
+
+- A request's clock ties the client's ages to the node's. One that had lain in the ring for 400 ms would have made ages 400 ms too high. So such a report is marked `only_read`, and its clock is not heard.
+- A reader with a backlog could have been judged `behind` by an old count. So only a reader that has caught up lets its report wait.
+- What a consumer has read decides what its successor is warned of. So consumers' calls are never patient, and gain nothing.
+
+**The file of arrival times stays open.** Each is still written at once.
+
+Both landed together, and were not timed apart. Whole meshes ran side by side on six cores of a busy host, six times.
+
+| against the build before | receiver's time | its wake-ups for a batch | the subscribers' time |
+| --- | --- | --- | --- |
+| lone flights | 0.91 to 0.93 | 3.9 to 2.9 | 0.82 to 0.84 |
+| full flights | 0.93 to 0.99 | 1.54 to 1.47 | 0.94 to 0.99 |
+
+The other roles stayed within 0.94 to 1.05. The furthest heartbeat's first eight saves remain: they are a cost of each start and not of a batch, and they guard against restored disks.
 
 ## What has nothing to give
 

@@ -100,5 +100,4 @@ The limit was found in steps of 0.75 MB, with a read-ahead of 8 MB, and leaves o
 That is 0.8 s of the load at a source or relay and 0.25 s elsewhere, up to 512 MiB or a quarter of the available memory. From 190 MB/s, relays and receivers add up to 32 MiB of read buffers.
 Each node holds the whole topology and every plan, so [in a mesh of a thousand](../docs/performance.md) it needs 1 to 8 MB more.
 
-On x86-64, release builds link the code that nodes run together, so that the rest is never loaded. `scripts/code-order/update.py` traces real nodes and rewrites that
-list, `crates/rankcast/code-order.ld`. Run it before a release: a stale list, or a linker of your own choice, costs up to 6 MB.
+Until 0.6.0, release builds linked the code that nodes run together, by a traced list, which saved up to 6 MB. [A profile](profile-guided-builds.md) now does that.

@@ -1,6 +1,12 @@
 //! Both ends, each on a thread of its own.
 
-use std::{future::poll_fn, os::unix::net::UnixStream, thread};
+use std::{
+    future::poll_fn,
+    io::Read,
+    os::unix::net::UnixStream,
+    task::{Context, Waker},
+    thread,
+};
 
 use rankcast_ring::{Offer, Receiver, Sender};
 
@@ -78,4 +84,22 @@ fn a_sender_that_waits_for_room_learns_that_its_receiver_is_gone() {
         poll_fn(|context| sender.poll_closed(context)).await;
     };
     between(fill, async |_, mut receiver| assert!(next(&mut receiver).await.is_some()));
+}
+
+#[tokio::test]
+async fn a_message_that_can_wait_wakes_only_a_receiver_that_is_not_patient() {
+    let (near, far) = UnixStream::pair().unwrap();
+    let bell = far.try_clone().unwrap();
+    let server = async { Offer::read(far).await.unwrap().accept().unwrap() };
+    let (client, (_, mut receiver)) = tokio::join!(rankcast_ring::connect(near, "hello"), server);
+    let (mut sender, _) = client.unwrap();
+    bell.set_nonblocking(true).unwrap();
+    for is_patient in [true, false] {
+        receiver.patience().set(is_patient);
+        assert!(receiver.poll_recv(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(sender.try_send(1, |bytes| bytes[0] = 7).unwrap());
+        sender.flush_unless_patient();
+        assert_eq!((&bell).read(&mut [0]).is_ok(), !is_patient);
+        assert_eq!(receiver.try_recv().unwrap().unwrap()[..], [7]);
+    }
 }
