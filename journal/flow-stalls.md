@@ -224,3 +224,17 @@ In about half of the runs, before and after, the far subscriber had every batch 
 
 **What is left is arithmetic.** The receiver needs about 775 kB/s to outlast the second outage. A host that stands still for up to *s* ms, and then runs for up to a third of that, loses (*s* − 50)² / 2*s* in each 2*s*/3.
 That leaves it 990 kB/s at 100 ms, and 775 at about 140 ms. Beyond that the chain has no room, unless a sender makes up for more than a line's queue is sure to hold.
+
+## Flights that passed for a stall
+
+`catch-up-through-a-fast-undeclared-bottleneck` missed its limit on about three seeds in ten, with a p99 of 220 to 720 ms where the others had 30 to 50. Its line is too fast to time, and the feed takes three quarters of it.
+Two flights in a row cross it in 15 to 20 ms, and no acknowledgement comes meanwhile. In the traced seed that was taken for a stall of 19 ms. The window then allowed for that much more queue, and grew tenfold in 0.2 s, which overflowed the line.
+
+| when stalls are forgotten | seeds of 18 over 100 ms |
+| --- | --- |
+| never, as before | 4 |
+| always, as an experiment | 0 |
+| while a heavy feed is most of what the line delivers | 0 |
+| the same, and only while it delivers steadily, which we kept | 0 |
+
+The last has the least reach: narrow lines, lines whose backlog is most of their traffic, and lines that really stand still keep their allowance. The scenario now runs on 8 seeds.

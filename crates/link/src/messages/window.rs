@@ -14,7 +14,7 @@ use rankcast_wire::{Time, flow::HOLD};
 use super::{HOST_DELAY, MOST_UNACKED, sorter::MOST_HELD, stalls::Stalls};
 use crate::{
     Terms,
-    flow::{Bucket, FASTEST_TIMED, Report},
+    flow::{Arrivals, Bucket, FASTEST_TIMED, Report},
 };
 
 /// The bytes a second that it may grow to where the link has no limit.
@@ -59,6 +59,15 @@ pub(crate) struct Conditions {
     pub is_lossy: bool,
     pub near: Report,
     pub far: Report,
+}
+
+impl Conditions {
+    /// Whether a heavy feed is most of what a line delivers, and that steadily. Then the line has not stood still. Acknowledgements
+    /// cease only while a few flights in a row cross it.
+    fn is_filled_by_feed(self) -> bool {
+        let fills = |far: Arrivals| far.is_steady && 2.0 * self.feed_rate > f64::from(far.delivered);
+        2.0 * self.feed_rate > FASTEST_TIMED && self.far.arrivals.is_some_and(fills)
+    }
 }
 
 /// Some acknowledgements: when their newest packet was sent, its round trip, and their least.
@@ -199,7 +208,9 @@ impl Window {
                 self.forget_cuts();
             }
             self.base = Some(self.base.map_or(least, |base| base.min(least)));
-            if self.is_backlogged {
+            if path.is_filled_by_feed() {
+                self.stalls = Stalls::default();
+            } else if self.is_backlogged {
                 self.stalls.note(sent + last, least, self.base());
             }
             let least = *self.round.least.insert(self.round.least.map_or(least, |before| before.min(least)));
