@@ -238,3 +238,4 @@ Two flights in a row cross it in 15 to 20 ms, and no acknowledgement comes meanw
 | the same, and only while it delivers steadily, which we kept | 0 |
 
 The last has the least reach: narrow lines, lines whose backlog is most of their traffic, and lines that really stand still keep their allowance. The scenario now runs on 8 seeds.
+Of 24 further seeds, seed 41 still takes 390 ms, with or without stalls. There a window of 336 kB in slow start meets the queue, which we did not trace.
