@@ -18,8 +18,12 @@ use crate::{
 
 /// How long letters wait for others to share a message with. Each of a way's hops adds this to a confirmation.
 const GATHER: Duration = Duration::from_micros(400);
-/// A forwarder that is never quiet gathers for longer, so that it sends at most so often in a second, and at once.
-const SENDS: (f64, u64) = (1000.0, 16);
+/// A forwarder that is never quiet gathers for longer. It has so many turns for each link in a second, and at once.
+const TURNS: (f64, u64) = (1000.0, 16);
+/// The turns that a message takes. The writer's one thread pays for each that it gets, and only one hop leads to it. A second way
+/// only stands in for the first, so it can wait.
+const TO_WRITER: u64 = 5;
+const BY_SECOND_WAY: u64 = 10;
 /// What a letter takes beyond its body.
 const ENVELOPE_BYTES: usize = 24;
 /// A copy is known for one if it comes within this time, or within so many letters.
@@ -39,10 +43,16 @@ pub struct Forwarder {
     /// For each receiver, the last query that it has appealed to.
     appeals: BTreeMap<NodeId, ((Epoch, u64), Budget)>,
     seen: Seen,
-    /// The letters that wait for each link, and their bytes.
-    gathered: BTreeMap<LinkId, (Vec<Letter>, usize)>,
-    due: Option<Time>,
-    sends: Budget,
+    gathered: BTreeMap<LinkId, Gathered>,
+}
+
+/// The letters that wait for one link.
+struct Gathered {
+    letters: Vec<Letter>,
+    bytes: usize,
+    /// When they go, and the turns that this takes.
+    due: Option<(Time, u64)>,
+    turns: Budget,
 }
 
 /// What a message holds for the writer.
@@ -54,10 +64,9 @@ pub(crate) enum Mail {
 impl Forwarder {
     /// The part for one stream.
     pub fn new(me: &Identity, stream: StreamId) -> Self {
-        let (shares, up, queries, budgets, appeals, seen, gathered, due) = Default::default();
+        let (shares, up, queries, budgets, appeals, seen, gathered) = Default::default();
         Self {
             node: me.node,
-            sends: Budget::new(SENDS.0, SENDS.1),
             stream,
             mesh: me.mesh.clone(),
             shares,
@@ -67,16 +76,15 @@ impl Forwarder {
             appeals,
             seen,
             gathered,
-            due,
         }
     }
 
     /// Sends the letters that have waited long enough.
     pub fn pump(&mut self, out: &mut Outbox) {
-        if self.due.take_if(|due| *due <= out.now).is_some() {
-            self.sends.charge(out.now, 1);
-            for (link, (letters, _)) in std::mem::take(&mut self.gathered) {
-                out.send(link, Topic::Receipt, &Message::Letters(letters));
+        for (&link, gathered) in &mut self.gathered {
+            if let Some((_, turns)) = gathered.due.take_if(|(due, _)| *due <= out.now) {
+                gathered.turns.charge(out.now, turns);
+                gathered.send(link, out);
             }
         }
     }
@@ -163,27 +171,24 @@ impl Forwarder {
                 out,
             ),
             Mail::Letters(letters) => {
-                let ways = Vec::from_iter(self.queries.ways().iter().copied().filter(|&way| way != link));
-                for (rank, way) in ways.into_iter().enumerate() {
-                    letters
-                        .iter()
-                        .filter(|it| it.forks || rank == 0)
-                        .for_each(|letter| self.gather(way, letter.clone(), out));
+                let writer = self.queries.standing(out.now).map(|query| query.writer);
+                let ways = self.queries.ways().iter().filter(|&&way| way != link);
+                for (rank, &way) in ways.enumerate() {
+                    let is_last = self.mesh.neighbour(self.node, way).map(|far| far.node) == writer;
+                    let turns = if rank > 0 {
+                        BY_SECOND_WAY
+                    } else if is_last {
+                        TO_WRITER
+                    } else {
+                        1
+                    };
+                    let gathered = self.gathered.entry(way).or_insert_with(Gathered::new);
+                    for letter in letters.iter().filter(|it| it.forks || rank == 0) {
+                        gathered.push(way, letter.clone(), turns, out);
+                    }
                 }
             }
         }
-    }
-
-    fn gather(&mut self, link: LinkId, letter: Letter, out: &mut Outbox) {
-        let ((letters, bytes), more) =
-            (self.gathered.entry(link).or_default(), letter.body.len() + ENVELOPE_BYTES);
-        if *bytes > 0 && *bytes + more > MAX_MESSAGE_BYTES / 2 {
-            out.send(link, Topic::Receipt, &Message::Letters(std::mem::take(letters)));
-            *bytes = 0;
-        }
-        letters.push(letter);
-        *bytes += more;
-        self.due.get_or_insert((out.now + GATHER).max(self.sends.holds_at(1)));
     }
 
     fn flood(&self, message: &Message, wanted: impl Fn(&Neighbour) -> bool, out: &mut Outbox) {
@@ -224,7 +229,29 @@ impl Part for Forwarder {
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.due
+        self.gathered.values().filter_map(|gathered| Some(gathered.due?.0)).min()
+    }
+}
+
+impl Gathered {
+    fn new() -> Self {
+        Self { letters: Vec::new(), bytes: 0, due: None, turns: Budget::new(TURNS.0, TURNS.1) }
+    }
+
+    fn push(&mut self, link: LinkId, letter: Letter, turns: u64, out: &mut Outbox) {
+        let more = letter.body.len() + ENVELOPE_BYTES;
+        if self.bytes > 0 && self.bytes + more > MAX_MESSAGE_BYTES / 2 {
+            self.send(link, out);
+        }
+        self.letters.push(letter);
+        self.bytes += more;
+        let due = ((out.now + GATHER).max(self.turns.holds_at(turns)), turns);
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    fn send(&mut self, link: LinkId, out: &mut Outbox) {
+        self.bytes = 0;
+        out.send(link, Topic::Receipt, &Message::Letters(std::mem::take(&mut self.letters)));
     }
 }
 

@@ -90,6 +90,9 @@ impl Wait {
     /// Applies the addressees that the batch was signed with. Any other receiver only passes it over, and so has
     /// nothing to confirm.
     pub fn for_batch_to(self, to: &Addressees, mesh: &Mesh) -> Result<Self, String> {
+        if to.is_everyone() {
+            return Ok(self);
+        }
         let unknown = || {
             format!(
                 "batch {} is committed, but the topology has changed so that nothing shows whom it is for",
@@ -108,7 +111,7 @@ impl Wait {
                 self.seq,
                 mesh.node_name(other)
             )),
-            None if self.is_for_all && !to.is_everyone() => {
+            None if self.is_for_all => {
                 Ok(Self { who: all.ok_or_else(unknown)?.into_iter().collect(), ..self })
             }
             None => Ok(self),

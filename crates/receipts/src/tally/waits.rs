@@ -1,7 +1,7 @@
 //! The open waits, and what receivers have confirmed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
@@ -38,7 +38,8 @@ struct Open {
 /// The receipts under one name.
 #[derive(Default)]
 struct Confirmed {
-    by: HashMap<NodeId, RangeSet<Seq>>,
+    /// By the receivers' ids.
+    by: Vec<RangeSet<Seq>>,
     /// Nobody has confirmed this number or a later one.
     end: Seq,
 }
@@ -121,7 +122,8 @@ impl Waits {
     /// Takes a receiver's word for some batches.
     pub fn confirm(&mut self, node: NodeId, name: &Option<String>, seqs: Range<Seq>, out: &mut Outbox) {
         let Some(confirmed) = self.confirmed.get_mut(name).filter(|_| !seqs.is_empty()) else { return };
-        let (known, mut done) = (confirmed.by.entry(node).or_default(), Vec::new());
+        confirmed.by.resize_with(confirmed.by.len().max(node.0 as usize + 1), RangeSet::new);
+        let (known, mut done) = (&mut confirmed.by[node.0 as usize], Vec::new());
         for new in known.gaps(&seqs) {
             for (&key, open) in self.open.range_mut((new.start, 0)..(new.end, 0)) {
                 let counted = name.as_deref().map(|it| if open.need.reply { consumer(it) } else { it });
@@ -233,7 +235,7 @@ fn counting<'a>(
 
 impl Confirmed {
     fn has(&self, node: NodeId, seq: Seq) -> bool {
-        self.by.get(&node).is_some_and(|seqs| seqs.contains(&seq))
+        self.by.get(node.0 as usize).is_some_and(|seqs| seqs.contains(&seq))
     }
 }
 
