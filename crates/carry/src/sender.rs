@@ -1,6 +1,7 @@
 //! A source's part: encode, mix and send.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
@@ -9,8 +10,8 @@ use bytes::Bytes;
 use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
 use rankcast_plan::BoundPlan;
-use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
+use rankcast_topology::{LinkId, SecretKey, Signed};
+use rankcast_wire::{Counter, Event, Flight, FlightHeader, Help, Identity, Job, Outbox, Time};
 
 use crate::{
     feed::{Word, supplied_children},
@@ -21,13 +22,20 @@ use crate::{
 
 /// Each takes up to 1.2 MB. Only keepers that are many flights away leave more uncommitted, and beside their delay the
 /// encoder's is little.
-const MOST_PREPARED: usize = 4;
+const MOST_PREPARED: usize = 8;
 
-/// A flight that is ready to leave.
+thread_local! {
+    /// Any thread may encode a flight. The bytes are one generation's packets, before they are mixed.
+    static ENCODER: RefCell<(Encoder, Vec<u8>)> = RefCell::default();
+}
+
+/// A flight that has its serial, and may have been encoded.
 #[derive(Debug)]
 struct Prepared {
-    terms: Terms,
-    emitted: Emitted,
+    header: Signed<FlightHeader>,
+    encoding: Job<Option<(Terms, Emitted)>>,
+    /// Whether this thread has seen to it that the encoding is under way.
+    is_begun: bool,
     /// The outlet's, once it has left.
     serials: Serials,
 }
@@ -38,8 +46,6 @@ pub struct Sender {
     outlet: Outlet,
     /// The last one used for each turn.
     routes: BTreeMap<u8, Arc<Route>>,
-    encoder: Encoder,
-    coded: Vec<u8>,
     prepared: VecDeque<Prepared>,
     /// The flight after those could not be prepared.
     is_stuck: bool,
@@ -51,8 +57,6 @@ impl Sender {
         Self {
             outlet: Outlet::new(identity),
             routes: BTreeMap::new(),
-            encoder: Encoder::new(),
-            coded: Vec::new(),
             prepared: VecDeque::new(),
             is_stuck: false,
         }
@@ -76,13 +80,26 @@ impl Sender {
         Some(self.prepared.len()).filter(|&count| count < MOST_PREPARED && !self.is_stuck)
     }
 
-    /// Encodes the next flight while it is being committed, and sends nothing. Should another commit in its place, only
-    /// the work is lost.
-    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan) {
+    /// Lets another thread encode the next flight while that is being committed, and sends nothing. Should another flight
+    /// commit in its place, only the work is lost.
+    pub fn prepare(&mut self, flight: &Flight, plan: &BoundPlan) -> Option<Help> {
         let route = self.route(flight, plan);
-        let prepared = self.has_children(&route).then(|| self.encode(flight, &route)).flatten();
+        let prepared = self.has_children(&route).then(|| self.number(flight, &route)).flatten();
         self.is_stuck = prepared.is_none();
-        self.prepared.extend(prepared);
+        Some(self.prepared.push_back_mut(prepared?).encoding.help())
+    }
+
+    /// Whether any of so many of the next flights has been prepared, and may still wait for a thread.
+    pub fn lacks_encoder(&self, flights: usize) -> bool {
+        self.prepared.iter().take(flights).any(|it| !it.is_begun)
+    }
+
+    /// Encodes the first of those, unless another thread has begun to.
+    pub fn encode_next(&mut self, flights: usize) {
+        if let Some(next) = self.prepared.iter_mut().take(flights).find(|it| !it.is_begun) {
+            next.is_begun = true;
+            next.encoding.advance();
+        }
     }
 
     /// Takes children's requests out of a link's frames, and answers them.
@@ -137,11 +154,15 @@ impl Sender {
             return Some(());
         }
         // Children take a gap in the serials for a loss, so those behind a flight that is not sent are encoded anew.
-        let ready = later.pop_front_if(|next| next.terms.header().signed() == flight.header().signed());
+        let ready = later.pop_front_if(|next| next.header == *flight.header().signed());
         if ready.is_some() {
             self.prepared = later;
         }
-        let Prepared { terms, emitted, serials } = ready.or_else(|| self.encode(flight, &route))?;
+        let Prepared { encoding, serials, .. } = ready.or_else(|| self.number(flight, &route))?;
+        let Some((terms, emitted)) = encoding.finish() else {
+            self.prepared.clear();
+            return None;
+        };
         self.outlet.serials = serials;
         out.count(Counter::Emissions, 1);
         let fed = self.outlet.feeds.fed(stage.children.iter());
@@ -165,27 +186,33 @@ impl Sender {
         })
     }
 
-    fn encode(&mut self, flight: &Flight, route: &Route) -> Option<Prepared> {
+    /// Gives a flight the serial after those that are prepared.
+    fn number(&self, flight: &Flight, route: &Route) -> Option<Prepared> {
         let terms = Terms::new(flight.header().clone(), route.plan.clone())?;
-        let stage = route.stages.first().filter(|stage| stage.id == 0)?;
+        let width = route.stages.first().filter(|stage| stage.id == 0)?.width;
         let mut serials = self.prepared.back().map_or(&self.outlet.serials, |last| &last.serials).clone();
         let serial = serials.next(route.plan.plan.turn.place, 0);
-        let mut emitter = Emitter::new(&terms, 0, &self.outlet.key)?;
-        let mut sheets = Vec::new();
-        for (generation, payload) in (0..).zip(flight.payloads()) {
-            let shape = terms.shape(generation)?;
-            self.coded.resize(shape.n * shape.packet_len(), 0);
-            self.encoder.encode(shape, payload, &mut self.coded);
-            sheets.push(Sheet::new(
-                serial,
-                generation,
-                (stage.width, shape.packet_len()),
-                |packets, stride| {
-                    emitter.mix_source(generation, &self.coded, packets, stride);
-                },
-            ));
-        }
-        let emitted = Emitted { serial, emission: emitter.sign()?, sheets, ahead: None, copy: None };
-        Some(Prepared { terms, emitted, serials })
+        let (payloads, key) = (flight.payloads().to_vec(), self.outlet.key.clone());
+        let encoding = Job::new(move || {
+            encode(&terms, &payloads, (serial, width), &key).map(|emitted| (terms, emitted))
+        });
+        Some(Prepared { header: flight.header().signed().clone(), encoding, is_begun: false, serials })
     }
+}
+
+/// The source's emission of a flight, with `width` packets of each generation.
+fn encode(terms: &Terms, payloads: &[Bytes], (serial, width): (u32, u8), key: &SecretKey) -> Option<Emitted> {
+    let mut emitter = Emitter::new(terms, 0, key)?;
+    let sheet = |(generation, payload): (u8, &Bytes)| {
+        let shape = terms.shape(generation)?;
+        ENCODER.with_borrow_mut(|(encoder, coded)| {
+            coded.resize(shape.n * shape.packet_len(), 0);
+            encoder.encode(shape, payload, coded);
+            Some(Sheet::new(serial, generation, (width, shape.packet_len()), |packets, stride| {
+                emitter.mix_source(generation, coded, packets, stride);
+            }))
+        })
+    };
+    let sheets = (0..).zip(payloads).map(sheet).collect::<Option<_>>()?;
+    Some(Emitted { serial, emission: emitter.sign()?, sheets, ahead: None, copy: None })
 }

@@ -147,6 +147,12 @@ impl<O: Clone> Worker<O> {
                     _ => {}
                 }
             }
+            // They follow the frames, which a commit waits for.
+            for help in out.jobs.drain(..) {
+                if let Some(helper) = self.senders.least_loaded() {
+                    host.offer(helper, Mail::Job(help), Class::Notes, NOTE_BYTES);
+                }
+            }
             next = host.act(*start, out);
         }
         *deadline = machine.deadline();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_link::{Gate, Session, Ticket};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, Role, SecretKey};
-use rankcast_wire::{Carriage, Lane, Time, Topic, disk, flow::Priority};
+use rankcast_wire::{Carriage, Help, Lane, Time, Topic, disk, flow::Priority};
 
 use crate::{Datagrams, Route, Run};
 
@@ -22,6 +22,8 @@ pub enum Mail<O> {
     Sealed(Run),
     /// Another worker's frames, to seal and send.
     Frames(LinkId, Lane, Priority, Vec<Bytes>),
+    /// Another worker's job, to do if that has not got to it yet.
+    Job(Help),
     /// A message has come for its lane.
     Message(Message),
     /// A message for the mesh lane has come by a lingering link, which lanes take to be down.

@@ -63,12 +63,20 @@ impl Senders {
         sender
     }
 
+    /// The sender that has the fewest links, if there is any.
+    pub fn least_loaded(&self) -> Option<usize> {
+        self.team.senders.iter().copied().min_by_key(|&sender| self.links(Some(sender)))
+    }
+
+    fn links(&self, sender: Option<usize>) -> usize {
+        self.busy.iter().filter(|it| it.1 == sender).count()
+    }
+
     fn least_busy(&self, is_urgent: bool) -> Option<usize> {
-        let Team { senders, sharers, own_work, kept, kept_if_urgent } = &self.team;
-        let links = |sender| self.busy.iter().filter(|it| it.1 == sender).count();
-        let (own, best) = (links(None), *senders.iter().min_by_key(|&&sender| links(Some(sender)))?);
+        let Team { sharers, own_work, kept, kept_if_urgent, .. } = &self.team;
+        let (own, best) = (self.links(None), self.least_loaded()?);
         let has_room = own < if is_urgent { *kept_if_urgent } else { *kept };
-        (!has_room && (links(Some(best)) + 1) * sharers <= own_work + own + 1).then_some(best)
+        (!has_room && (self.links(Some(best)) + 1) * sharers <= own_work + own + 1).then_some(best)
     }
 }
 

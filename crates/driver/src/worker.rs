@@ -158,6 +158,7 @@ impl<O: Clone> Worker<O> {
             Mail::Links(_) => debug_assert!(false, "only worker 0 has the links"),
             Mail::Sealed(run) => self.queue(run, host),
             Mail::Frames(link, lane, priority, frames) => self.ports.send(link, lane, priority, frames, host),
+            Mail::Job(help) => help.give(),
             Mail::Message(message) if self.backlog.would_lead(self.index == 0) && self.has_time(host) => {
                 self.hear(message, host);
             }

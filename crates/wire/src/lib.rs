@@ -13,6 +13,7 @@ mod event;
 mod flight;
 pub mod flow;
 mod identity;
+mod job;
 mod lineage;
 mod message;
 pub mod moves;
@@ -37,6 +38,7 @@ pub use flight::{
     request_fingerprint,
 };
 pub use identity::Identity;
+pub use job::{Help, Job};
 pub use lineage::{Branch, History, Lineage, branch, conflict, saved_history};
 pub use message::{
     Carriage, Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair,

@@ -26,7 +26,7 @@ fn preparing_sends_nothing_and_changes_no_frame_even_if_a_prepared_flight_never_
         let (flights, plan) = ([(); 4].map(|()| net.flight(&[48_000, 100])), net.plan.clone());
         net.with("s", |part, out| {
             let Part::Source(sender) = part else { unreachable!() };
-            prepared.iter().for_each(|&at| sender.prepare(&flights[at], &plan));
+            prepared.iter().for_each(|&at| sender.prepare(&flights[at], &plan).unwrap().give());
             assert_eq!(sender.prepared(), Some(prepared.len()));
             [0, 2, 3].into_iter().for_each(|at| sender.send(&flights[at], &plan, out));
             for action in out.actions.drain(..) {

@@ -244,6 +244,11 @@ impl Pipeline {
         self.held.range(place(self.committed)..place(self.stored)).filter_map(Held::flight)
     }
 
+    /// Those, and then the flights that are not stored yet.
+    pub fn uncommitted_flights(&self) -> impl Iterator<Item = &Flight> {
+        self.held.range((self.committed - self.dropped) as usize..).filter_map(Held::flight)
+    }
+
     /// Whether another flight may be added.
     pub fn has_room(&self, group: &Group) -> bool {
         self.bytes - self.bytes_upto(self.committed) < 2 * window(group, self.sync_time)

@@ -5,7 +5,7 @@ use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan, Room};
 use rankcast_topology::{StreamId, Verified};
-use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, earliest};
+use rankcast_wire::{Epoch, Flight, Help, Identity, Outbox, Time, Topic, api::Request, earliest};
 
 use super::{
     bulletin::Bulletin,
@@ -74,11 +74,19 @@ impl Source {
         }
     }
 
-    /// The next flight that can be encoded while its commit is on its way, and its plan.
-    fn unprepared(&self) -> Option<(&Flight, &BoundPlan)> {
-        let ahead = self.sender.prepared().filter(|_| self.unsent.is_empty())?;
-        let flight = self.writer.committing().nth(ahead)?;
-        Some((flight, self.plans.get(flight.header().plan)?))
+    /// Offers other threads the flights to encode while their commits are on their way.
+    fn prepare(&mut self, jobs: &mut Vec<Help>) {
+        while let Some(ahead) = self.sender.prepared().filter(|_| self.unsent.is_empty())
+            && let Some(flight) = self.writer.uncommitted().nth(ahead)
+            && let Some(plan) = self.plans.get(flight.header().plan)
+        {
+            jobs.extend(self.sender.prepare(flight, plan));
+        }
+    }
+
+    /// How many flights this thread should encode if no other has. It waits until they are stored, or it would delay their marks.
+    fn pressing(&self) -> usize {
+        if self.unsent.is_empty() { self.writer.committing().count() } else { 0 }
     }
 
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
@@ -181,9 +189,7 @@ impl Machine for Source {
             Input::Note(Note::Dismissed(version)) => self.writer.dismiss(version, io),
             Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),
             Input::Tick => {
-                if let Some((flight, plan)) = self.unprepared().map(|it| (it.0.clone(), it.1.clone())) {
-                    self.sender.prepare(&flight, &plan);
-                }
+                self.sender.encode_next(self.pressing());
                 self.send(io);
                 self.sender.tick(io);
                 self.writer.tick(io);
@@ -197,6 +203,7 @@ impl Machine for Source {
             self.writer.set_leeway(rota.leeway);
             self.writer.set_plan(rota.dealer, io);
         }
+        self.prepare(&mut out.jobs);
         self.order.set_lost(self.writer.lost(), self.writer.away(io.now));
         self.order.set_addressed(self.writer.has_addressed());
         self.order.set_marked(self.writer.committing());
@@ -228,7 +235,7 @@ impl Machine for Source {
         let unsent = self.unsent.first().map(|&(committed, _)| committed);
         earliest([
             unsent,
-            self.unprepared().map(|_| self.handled),
+            self.sender.lacks_encoder(self.pressing()).then_some(self.handled),
             self.changeover.deadline(),
             self.sender.deadline(),
             self.writer.deadline(),
