@@ -41,7 +41,7 @@ pub fn take_hurried(frames: &mut Vec<Bytes>) -> Vec<Bytes> {
     messages
 }
 
-/// Whether entries may cross a link as frames. Their spares would take from a declared capacity.
+/// Whether a keeper may copy across a link by frames. Their spares would take from a declared capacity.
 pub fn is_uncapped(link: &Link) -> bool {
     link.ends.iter().all(|end| end.capacity.is_none())
 }

@@ -9,12 +9,14 @@ use rankcast_topology::Link;
 use rankcast_wire::Time;
 
 use crate::{
-    group::{BEAT, Group, SILENCE, is_uncapped},
+    group::{BEAT, Group, SILENCE},
     pieces::{PROBATION, next_rest},
 };
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
+/// The least declared bits a second at which entries go as frames. A full flight then crosses within [`OVERTAKING`].
+const LEAST_FRAMED: u64 = 800_000_000;
 /// A mark leaves at each beat, so a keeper has had one at most this long before any report, even if the beat was late.
 const MARK_GAP: Duration = BEAT.saturating_mul(2);
 /// A keeper that lags gets this many times the declared rate, or else so many bytes a second.
@@ -36,7 +38,7 @@ pub struct Follower {
     posted_since: Time,
     /// How far it has synced, and when that last rose or nothing was posted.
     pub synced: (u64, Time),
-    /// When a capped link will have carried what was posted, at the soonest. A keeper that copies from its peers syncs it before.
+    /// When a capped link will have carried what was sent, at the soonest. A keeper that copies from its peers syncs it before.
     pub link_free: Time,
     /// When the committed bytes sent so far are paid for.
     paced: Time,
@@ -52,8 +54,11 @@ pub struct Follower {
 
 impl Follower {
     /// Decides by which means it is sent what comes next.
-    pub fn review(&mut self, link: &Link, synced: u64, now: Time) {
-        self.framed = is_uncapped(link) && now >= self.rewound + self.rest;
+    pub fn review(&mut self, link: &Link, synced: u64, group: &Group, now: Time) {
+        // Spares take from a declared capacity, which must leave room to catch up as well.
+        let needed = LEAST_FRAMED.max(8 * CATCH_UP_PACE * group.declared_bytes(Duration::from_secs(1)));
+        let has_room = link.ends.iter().all(|end| end.capacity.is_none_or(|bits| bits >= needed));
+        self.framed = has_room && now >= self.rewound + self.rest;
         self.grace = 2 * link.delay + OVERTAKING;
         self.posted.take_if(|posted| *posted <= synced);
         if self.posted.is_none() {
@@ -65,10 +70,11 @@ impl Follower {
         while self.airborne.pop_front_if(|(entry, _)| *entry <= synced).is_some() {}
     }
 
-    /// The next entry has gone as frames.
-    pub fn launched(&mut self, now: Time) {
+    /// The next entry has gone as frames, which hold its link for so long.
+    pub fn launched(&mut self, crossing: Duration, now: Time) {
+        self.link_free = self.link_free.max(now) + crossing;
         self.sent += 1;
-        self.airborne.push_back((self.sent, now + self.grace));
+        self.airborne.push_back((self.sent, self.link_free + self.grace));
     }
 
     /// The next entry has gone as a message, which holds its link for so long.

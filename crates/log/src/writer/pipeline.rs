@@ -295,7 +295,7 @@ impl Pipeline {
             follower.sent = follower.sent.max(synced);
             let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
             if let Some((id, link)) = link.and_then(|id| Some((id, group.mesh.links.get(&id)?))) {
-                follower.review(link, synced, out.now);
+                follower.review(link, synced, group, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
                 // More than keeps a capped link busy would only hold up the messages behind it. Loss costs round trips.
@@ -312,15 +312,15 @@ impl Pipeline {
                     && follower.link_free <= out.now + MOST_QUEUE
                 {
                     let held = &mut self.held[(follower.sent - self.dropped) as usize];
+                    let speed = carried(keeper, Duration::from_secs(1), group).unwrap_or(u64::MAX);
+                    let crossing = Duration::from_micros(held.bytes() * 1_000_000 / speed.max(1));
                     if follower.framed && held.is_urgent() {
                         out.frames(id, held.pieces(group));
-                        follower.launched(out.now);
+                        follower.launched(crossing, out.now);
                     } else if held.committed.is_none() || follower.may_catch_up(held.bytes(), group, out.now)
                     {
                         out.send_bytes(id, Topic::Log, held.message());
-                        let speed = carried(keeper, Duration::from_secs(1), group).unwrap_or(u64::MAX);
-                        follower
-                            .posted(Duration::from_micros(held.bytes() * 1_000_000 / speed.max(1)), out.now);
+                        follower.posted(crossing, out.now);
                     } else {
                         break;
                     }

@@ -105,3 +105,14 @@ fn ample_links_or_one_narrow_one_hold_back_no_burst() {
         assert!(took < ms(50), "{narrow} at {byte_us} µs a byte: {took:?}");
     }
 }
+
+#[test]
+fn entries_go_as_frames_only_where_the_declared_capacity_is_ample() {
+    // 10 Gbit/s is 8.7 times the first stream's bytes, and 1.3 times the second's. 400 Mbit/s is too slow for a full flight.
+    for (rate, byte_us, is_framed) in [(3_000, 0.0008, true), (20_000, 0.0008, false), (10, 0.02, false)] {
+        let world = &mut declared(rate, 3, byte_us);
+        let before = world.frames;
+        job(world, 20);
+        assert_eq!(world.frames - before > 20 * 3 * 30, is_framed, "{rate} a second");
+    }
+}
