@@ -98,6 +98,20 @@ RankcastStatus rankcast_publish(RankcastPublisher *publisher,
                                 uint32_t valid_for_ms,
                                 uint64_t *seq);
 
+// Like `rankcast_publish`, but it returns once the batch is queued, so many can be on their way. If it succeeds, take the
+// batch's outcome with `rankcast_outcome`. It is refused while 65,536 outcomes have not been taken.
+RankcastStatus rankcast_send(RankcastPublisher *publisher,
+                             const void *data,
+                             size_t size,
+                             const char *to,
+                             uint32_t valid_for_ms);
+
+// Takes the next outcome of the batches of `rankcast_send`, in their order. It ends as `rankcast_publish` would have for that
+// batch, or with a timeout, which takes nothing. It is refused if every outcome has been taken.
+RankcastStatus rankcast_outcome(RankcastPublisher *publisher,
+                                uint32_t timeout_ms,
+                                uint64_t *seq);
+
 // Waits until the receivers and groups in `who`, or with NULL all of its addressees, have a batch. Unless `taken_by` is
 // NULL, that consumer must have taken and acknowledged it there.
 RankcastStatus rankcast_wait(const RankcastPublisher *publisher,
@@ -129,7 +143,7 @@ RankcastStatus rankcast_replies_of(const RankcastPublisher *publisher,
                                                 size_t size),
                                    void *context);
 
-// Frees a publisher.
+// Frees a publisher, once each of its batches is committed or has failed.
 void rankcast_publisher_close(RankcastPublisher *publisher);
 
 // Why this thread's last failed call failed. The text lasts until its next one.

@@ -1,20 +1,47 @@
 //! Publishing, and waiting for receivers.
 
-use std::ffi::{c_char, c_void};
+use std::{
+    collections::VecDeque,
+    ffi::{c_char, c_void},
+};
 
-use rankcast_client::{Publisher, Wait, clock};
-use tokio::runtime::Runtime;
+use rankcast_client::{Publisher, Receipt, Wait, clock};
+use tokio::{runtime::Runtime, time::timeout};
 
 use crate::{
     arguments::{RankcastNode, copy, endpoints, given, text},
     millis, runtime,
-    status::{RankcastStatus, attempt, c_string, free},
+    status::{Failure, RankcastStatus, attempt, c_string, free_after, refused},
 };
+
+/// The outcomes that may wait for `rankcast_outcome`: half a minute of a full stream's.
+const MOST_OUTCOMES: usize = 65_536;
 
 /// Sends batches in order, each at most once.
 pub struct RankcastPublisher {
     publisher: Publisher,
+    /// For the batches of `rankcast_send` whose outcomes have not been taken, the oldest first.
+    sent: VecDeque<Receipt>,
     runtime: Runtime,
+}
+
+impl RankcastPublisher {
+    /// Queues a batch, and waits while the window is full.
+    ///
+    /// # Safety
+    /// The pointers keep the header's contract.
+    unsafe fn send(
+        &mut self,
+        (data, size): (*const c_void, usize),
+        to: *const c_char,
+        valid_for_ms: u32,
+    ) -> Result<Receipt, Failure> {
+        // SAFETY: the caller's promise.
+        let (payload, to) = unsafe { (copy(data, size)?, text(to)?) };
+        let to = to.map(|to| to.split(',').map(String::from).collect());
+        let valid_for = (valid_for_ms > 0).then(|| millis(valid_for_ms));
+        Ok(self.runtime.block_on(self.publisher.send_made_to(to, payload, valid_for, clock::now()))?)
+    }
 }
 
 /// Opens a publisher on a stream's `count` sources, under a lasting `id`, or with NULL one of its own. Opening, and each batch,
@@ -37,7 +64,7 @@ pub unsafe extern "C" fn rankcast_publisher_open(
         };
         let runtime = runtime()?;
         let publisher = runtime.block_on(builder.give_up_after(millis(give_up_ms)).open())?;
-        *opened = Box::into_raw(Box::new(RankcastPublisher { publisher, runtime }));
+        *opened = Box::into_raw(Box::new(RankcastPublisher { publisher, sent: VecDeque::new(), runtime }));
         Ok(())
     })
 }
@@ -55,17 +82,52 @@ pub unsafe extern "C" fn rankcast_publish(
     seq: Option<&mut u64>,
 ) -> RankcastStatus {
     attempt(|| {
-        let RankcastPublisher { publisher, runtime } = given("publisher", publisher)?;
+        let publisher = given("publisher", publisher)?;
         // SAFETY: the header's contract.
-        let (payload, to) = unsafe { (copy(data, size)?, text(to)?) };
-        let to = to.map(|to| to.split(',').map(String::from).collect());
-        let sent = publisher.send_made_to(
-            to,
-            payload,
-            (valid_for_ms > 0).then(|| millis(valid_for_ms)),
-            clock::now(),
-        );
-        let committed = runtime.block_on(async { sent.await?.await })?;
+        let receipt = unsafe { publisher.send((data, size), to, valid_for_ms) }?;
+        let committed = publisher.runtime.block_on(receipt)?;
+        seq.into_iter().for_each(|seq| *seq = committed.seq.unwrap_or(0));
+        Ok(())
+    })
+}
+
+/// Like `rankcast_publish`, but it returns once the batch is queued, so many can be on their way. If it succeeds, take the
+/// batch's outcome with `rankcast_outcome`. It is refused while 65,536 outcomes have not been taken.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_send(
+    publisher: Option<&mut RankcastPublisher>,
+    data: *const c_void,
+    size: usize,
+    to: *const c_char,
+    valid_for_ms: u32,
+) -> RankcastStatus {
+    attempt(|| {
+        let publisher = given("publisher", publisher)?;
+        if publisher.sent.len() >= MOST_OUTCOMES {
+            return Err(refused(format!("{MOST_OUTCOMES} outcomes wait; take them with `rankcast_outcome`")));
+        }
+        // SAFETY: the header's contract.
+        let receipt = unsafe { publisher.send((data, size), to, valid_for_ms) }?;
+        publisher.sent.push_back(receipt);
+        Ok(())
+    })
+}
+
+/// Takes the next outcome of the batches of `rankcast_send`, in their order. It ends as `rankcast_publish` would have for that
+/// batch, or with a timeout, which takes nothing. It is refused if every outcome has been taken.
+#[unsafe(no_mangle)]
+pub extern "C" fn rankcast_outcome(
+    publisher: Option<&mut RankcastPublisher>,
+    timeout_ms: u32,
+    seq: Option<&mut u64>,
+) -> RankcastStatus {
+    attempt(|| {
+        let RankcastPublisher { sent, runtime, .. } = given("publisher", publisher)?;
+        let oldest = sent.front_mut().ok_or_else(|| refused("every outcome has been taken"))?;
+        let outcome = runtime.block_on(async { timeout(millis(timeout_ms), oldest).await });
+        let outcome = outcome.map_err(|_| Failure(RankcastStatus::Timeout, "no outcome has come".into()))?;
+        sent.pop_front();
+        let committed = outcome?;
         seq.into_iter().for_each(|seq| *seq = committed.seq.unwrap_or(0));
         Ok(())
     })
@@ -82,7 +144,7 @@ pub unsafe extern "C" fn rankcast_wait(
     timeout_ms: u32,
 ) -> RankcastStatus {
     attempt(|| {
-        let RankcastPublisher { publisher, runtime } = given("publisher", publisher)?;
+        let RankcastPublisher { publisher, runtime, .. } = given("publisher", publisher)?;
         // SAFETY: the header's contract.
         let (who, taken_by) = unsafe { (text(who)?, text(taken_by)?) };
         let wait = taken_by.into_iter().fold(wait(who, timeout_ms), Wait::taken_by);
@@ -120,7 +182,7 @@ pub unsafe extern "C" fn rankcast_replies_of(
     context: *mut c_void,
 ) -> RankcastStatus {
     attempt(|| {
-        let (RankcastPublisher { publisher, runtime }, each) =
+        let (RankcastPublisher { publisher, runtime, .. }, each) =
             (given("publisher", publisher)?, given("each", each)?);
         // SAFETY: the header's contract.
         let (who, consumer) = unsafe { (text(who)?, text(consumer)?) };
@@ -140,10 +202,13 @@ pub unsafe extern "C" fn rankcast_replies_of(
     })
 }
 
-/// Frees a publisher.
+/// Frees a publisher, once each of its batches is committed or has failed.
 #[unsafe(no_mangle)]
 pub extern "C" fn rankcast_publisher_close(publisher: Option<Box<RankcastPublisher>>) {
-    free(publisher);
+    free_after(publisher, |RankcastPublisher { publisher, sent, runtime }| {
+        sent.into_iter().for_each(|receipt| _ = runtime.block_on(receipt));
+        drop(publisher);
+    });
 }
 
 fn wait(who: Option<&str>, timeout_ms: u32) -> Wait {

@@ -71,11 +71,7 @@ fn shield(call: impl FnOnce() -> Result<(), Failure>) -> Result<(), Failure> {
     })
 }
 
-/// Frees a handle.
-pub fn free<T>(handle: Option<Box<T>>) {
-    free_after(handle, drop);
-}
-
+/// Frees a handle, after a `last` use.
 pub fn free_after<T>(handle: Option<Box<T>>, last: impl FnOnce(T)) {
     _ = shield(|| {
         if let Some(handle) = handle {

@@ -31,6 +31,29 @@ static void outlive_a_broken_connection(void) {
     rankcast_subscriber_close(subscriber);
 }
 
+// Outcomes come in the order of their batches, and closing loses none that is queued.
+static void send_many(RankcastNode *sources, RankcastNode *receiver, uint64_t first) {
+    RankcastPublisher *busy;
+    RankcastSubscriber *reader;
+    uint64_t seq, count = 100;
+    ENDS(rankcast_publisher_open(sources, 2, NULL, 30000, &busy), OK);
+    ENDS(rankcast_outcome(busy, 0, &seq), REFUSED);
+    ENDS(rankcast_send(busy, "", 0, NULL, 0), NOT_SENT);
+    for (uint64_t n = 0; n < count; n++) {
+        ENDS(rankcast_send(busy, &n, sizeof n, NULL, 0), OK);
+        if (n != count / 2) continue;
+        for (uint64_t taken = 0; taken <= n; taken++) {
+            ENDS(rankcast_outcome(busy, 30000, &seq), OK);
+            assert(seq == first + taken);
+        }
+    }
+    rankcast_publisher_close(busy);
+    ENDS(rankcast_subscriber_open(receiver, 1, "north", "oldest", NULL, &reader), OK);
+    while (next(reader, RANKCAST_KIND_BATCH).seq < first - 1) {}
+    for (uint64_t n = 0; n < count; n++) assert(!memcmp(next(reader, RANKCAST_KIND_BATCH).data, &n, sizeof n));
+    rankcast_subscriber_close(reader);
+}
+
 static RankcastPublisher *publisher;
 static RankcastSubscriber *named;
 
@@ -78,6 +101,7 @@ int main(void) {
     while (rankcast_next(plain, 100, &event) != RANKCAST_STATUS_TIMEOUT) assert(event.kind != RANKCAST_KIND_BATCH);
 
     rankcast_subscriber_close(plain);
+    send_many(sources, &receiver, seq + 2);
     rankcast_publisher_close(NULL);
     outlive_a_broken_connection();
     atexit(finish_at_exit);
