@@ -64,6 +64,9 @@ Both landed together, and were not timed apart. Whole meshes ran side by side on
 
 The other roles stayed within 0.94 to 1.05. The furthest heartbeat's first eight saves remain: they are a cost of each start and not of a batch, and they guard against restored disks.
 
+**Stopped consumers lie on a shelf.** Each save rewrote every consumer, so 999 stopped ones made a live one write 2.7 MB a second. Now the usual file has under 500 B in that case, and names a file of the stopped ones by its hash.
+The design above had it the other way round, with a small file of changes. But a lost file of changes would have moved positions back with no word, while a lost shelf is noticed. The list is still compared in memory at each save.
+
 ## What has nothing to give
 
 These were reasoned from the profile, and not built.

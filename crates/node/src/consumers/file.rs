@@ -1,20 +1,33 @@
 //! The consumers' file: a line with the hash of the rest, which is JSON. A damaged number could skip batches.
 
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
+
 use serde::{Deserialize, Serialize};
 
-use super::{Consumer, host::Host};
+use super::{Consumer, host::Host, shelf::Reference};
 
 /// Well above what a full table takes, even if every byte of its names needs an escape.
-pub(super) const MAX_BYTES: u64 = 64 << 20;
+const MAX_BYTES: u64 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Contents {
     pub consumers: Vec<Consumer>,
     pub host: Option<Host>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelf: Option<Reference>,
 }
 
-pub(super) fn encode(consumers: Vec<Consumer>, host: Option<Host>) -> String {
-    let json = serde_json::to_string(&Contents { consumers, host }).expect("every key is text") + "\n";
+pub(super) fn load(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_BYTES).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+pub(super) fn encode(contents: &Contents) -> String {
+    let json = serde_json::to_string(contents).expect("every key is text") + "\n";
     format!("{}\n{json}", blake3::hash(json.as_bytes()))
 }
 
@@ -37,6 +50,10 @@ mod tests {
 
     use super::{super::Position, *};
 
+    fn encode(consumers: Vec<Consumer>) -> String {
+        super::encode(&Contents { consumers, host: None, shelf: None })
+    }
+
     #[test]
     fn the_receipts_in_a_file_of_release_0_5_0_are_kept() {
         let taken =
@@ -50,7 +67,7 @@ mod tests {
             receipts,
             [(true, Receipt { runs: vec![Run { seqs: 2..9, history: u64::MAX }], next: 5 })]
         );
-        assert_eq!(decode(encode(old.clone(), None).as_bytes()), Some(old));
+        assert_eq!(decode(encode(old.clone()).as_bytes()), Some(old));
     }
 
     #[test]
@@ -71,7 +88,7 @@ mod tests {
             known_from: Default::default(),
             connected: false,
         }];
-        let bytes = encode(consumers.clone(), None).into_bytes();
+        let bytes = encode(consumers.clone()).into_bytes();
         assert_eq!(decode(&bytes), Some(consumers));
         for bit in 0..8 * bytes.len() {
             let mut flipped = bytes.clone();

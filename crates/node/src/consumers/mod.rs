@@ -11,6 +11,7 @@ mod handed;
 mod host;
 mod owed;
 mod saver;
+mod shelf;
 mod table;
 
 use std::{collections::HashMap, sync::Arc, task::Context};

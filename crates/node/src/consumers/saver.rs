@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Write},
     path::Path,
     sync::{Arc, Condvar, Mutex, OnceLock},
     thread,
@@ -13,7 +13,7 @@ use rankcast_topology::Role;
 use rankcast_wire::{Seq, Time};
 use tokio::sync::watch;
 
-use super::{answers::Answers, file, host::Host, table::Table};
+use super::{answers::Answers, file, host::Host, shelf::Shelf, table::Table};
 use crate::{
     folder,
     shared::{Shared, lock},
@@ -38,6 +38,7 @@ pub(crate) struct Store {
     pub(super) answers: OnceLock<Answers>,
     pub(super) started: OnceLock<Time>,
     host: OnceLock<Host>,
+    shelf: Mutex<Shelf>,
 }
 
 #[derive(Default)]
@@ -95,16 +96,19 @@ pub(crate) fn load(shared: &Shared) {
     if mesh.nodes[&shared.node].role == Role::Receiver {
         reserve(&shared.folder);
     }
-    let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
-    let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
-    let contents = read.and_then(|_| file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged")));
+    let path = shared.folder.join(folder::CONSUMERS);
+    let contents = file::load(&path).and_then(|bytes| {
+        let mut contents = file::read(&bytes).ok_or_else(|| io::Error::other("it is damaged"))?;
+        *lock(&shared.consumers.shelf) = Shelf::load(&shared.folder, &mut contents)?;
+        Ok(contents)
+    });
     let earlier = contents.as_ref().ok().and_then(|contents| contents.host);
     let me = *shared.consumers.host.get_or_init(|| Host::new(&mesh, shared.node, earlier));
     let streams = mesh.streams.keys().copied().filter(|&it| mesh.receiver_key(it, shared.node).is_some());
     let answers = || Answers::load(&shared.folder, (mesh.deployment, me.first_id()), streams);
     shared.consumers.answers.get_or_init(answers);
     match contents {
-        Ok(file::Contents { mut consumers, host }) => {
+        Ok(file::Contents { mut consumers, host, .. }) => {
             if !me.is_same_as(host) {
                 consumers.iter_mut().for_each(|consumer| consumer.taken.clear());
             }
@@ -144,7 +148,10 @@ fn run(shared: &Shared) {
         consumers.retain(|consumer| !consumer.positions.is_empty());
         let positions = Vec::from_iter(consumers.iter().map(|it| (it.name.clone(), it.positions.clone())));
         let synced = store.answers.get().map_or(Ok(()), Answers::sync);
-        let saved = save(&shared.folder, file::encode(consumers, store.host.get().copied()).as_bytes());
+        let shelf = lock(&store.shelf).take_from(&shared.folder, &mut consumers);
+        let contents = file::Contents { consumers, host: store.host.get().copied(), shelf };
+        let saved = save(&shared.folder, file::encode(&contents).as_bytes());
+        saved.iter().for_each(|()| lock(&store.shelf).settle(&shared.folder));
         for (name, positions) in positions.iter().filter(|_| saved.is_ok()) {
             let streams = lock(&store.state).table.note_saved(name, positions);
             streams.iter().for_each(|stream| super::tell_lane(shared, name, stream));
