@@ -18,7 +18,7 @@ A second liar can pick one victim and stop after 20 lies. So every receiver must
 | Fetch only the liar's packets, and replay downward from them | It saves a factor of the path's length, and then rests on the liar's good will. Not built |
 | Put the liar's other leaves in every trail | No request is needed, but every flight grows by 4% at twelve hops. Not built |
 | **Compute the packets at the receiver** | Chosen. It settles three inquiries in four with no message |
-| For the rest, send a digest of a guess | Built, in the commit "Compute what a liar's descendants sent, and fetch only what a guess misses". One guess in 70 was wrong, and those took over half of the bytes |
+| For the rest, send a digest of a guess | Built, in 41978e7f. One guess in 70 was wrong, and those took over half of the bytes |
 | **For the rest, ask for a sketch** | Chosen |
 
 **Computing them.** A relay stops reading at n independent packets. So all that is made below the liar's child lies in the span of that child's n inputs, and the replay knows each packet's coefficients. A receiver with n of those packets can solve for all the others.
