@@ -1,7 +1,7 @@
 //! What the subscriptions of an `addressed_only` receiver lack. It never asks a relay for a number that nothing accounts
 //! for, as that may be any of thousands of others' batches. It asks the keepers which of those are its own.
 
-use rankcast_wire::Time;
+use rankcast_wire::{Seq, Time};
 
 use super::{demand::Demand, subscriptions::Subscriptions};
 use crate::{
@@ -11,12 +11,30 @@ use crate::{
 
 impl Demand<'_> {
     /// Wants each subscription's next batches, and asks about the first numbers ahead of it that are unaccounted for.
-    pub fn own_readers(&self, subscriptions: &mut Subscriptions, now: Time) -> Vec<Reader> {
+    /// The log ended at `end_at_start` as the receiver started.
+    pub fn own_readers(
+        &self,
+        subscriptions: &mut Subscriptions,
+        end_at_start: Seq,
+        now: Time,
+    ) -> Vec<Reader> {
         let front = subscriptions.front().map(|it| it.position.next);
         let share = subscriptions.store.room(self.routes.store_bytes(), self.routes.batch_bytes())
             / subscriptions.begun.len().max(1) as u64;
         let Subscriptions { begun, store, others, .. } = subscriptions;
         let Some(accounts) = &mut others.accounts else { return Vec::new() };
+        if let Some(front) = front {
+            accounts.surveyed = front;
+        } else if end_at_start < self.lost {
+            // It fetches nothing then. But operators are told what it has missed, and that must not count others' batches.
+            let start = accounts.surveyed.max(end_at_start).max(self.known.gone).min(self.lost);
+            let used = if start < self.lost { self.horizon.used(start..self.lost) } else { Vec::new() };
+            let unaccounted = used.into_iter().flat_map(|seqs| accounts.unpassed(seqs)).find(|it| !it.1);
+            accounts.surveyed = unaccounted.map_or(self.lost, |(run, _)| run.start);
+            if accounts.surveyed < self.lost {
+                accounts.questions.want(accounts.surveyed..self.lost, now);
+            }
+        }
         let mut readers = Vec::new();
         for it in begun {
             let kept = if it.timely { self.horizon.first(true) } else { self.known.gone };

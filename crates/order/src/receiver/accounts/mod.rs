@@ -60,6 +60,8 @@ pub(super) struct Accounts {
     /// A number up to which one branch has had two histories, as when a writer's memory was put back. Positions from there on
     /// may be of either, and their branch cannot tell.
     pub fork: Option<Seq>,
+    /// Nothing below this number needs a question, unless a subscription comes to it.
+    pub surveyed: Seq,
     pub questions: Questions,
 }
 
