@@ -8,12 +8,17 @@ use std::{
     time::Duration,
 };
 
-use rankcast_protocol::{Input, Machine, Output};
+use rankcast_order::message::HeadMessage;
+use rankcast_protocol::{
+    Input, Machine, Output,
+    status::{State, Status},
+};
 use rankcast_sim::Happening;
 use rankcast_topology::{Format, Sample};
 use rankcast_wire::{
-    Action, Counter, Topic,
+    Action, Counter, Lane, Topic,
     api::{Answer, Delivery, Request, Start, StreamState},
+    decode,
     receipt::Wait,
 };
 
@@ -66,6 +71,10 @@ fn send(grid: &mut Grid, addressees: &[&str]) -> (Vec<u64>, Duration) {
     (delivered, longest)
 }
 
+fn is_heartbeat(action: &Action) -> bool {
+    matches!(action, Action::Message { topic: Topic::Head, bytes, .. } if matches!(decode(bytes), Some(HeadMessage::Beat { .. })))
+}
+
 const MIXED: [&str; 9] = ["y", "x", "y", "y", "all", "x", "y", "x", "y"];
 const OWN: [u64; 4] = [2, 5, 6, 8];
 
@@ -76,6 +85,25 @@ fn with_nothing_left_out_it_asks_nobody() {
     assert!(delivered == OWN && longest < Duration::from_millis(20), "{delivered:?} in {longest:?}");
     let counters = grid.world.counters(grid.id("x"));
     assert_eq!([Counter::DenialsAsked, Counter::Repaired, Counter::Timed].map(|it| counters[it]), [0, 0, 4]);
+}
+
+#[test]
+fn any_one_command_that_is_left_out_comes_in_its_turn_even_if_the_next_heartbeat_is_left_out_too() {
+    for (heartbeats, within_ms) in [(0, 250), (1, 1250)] {
+        for omitted in 0..OWN.len() as i64 {
+            let (before, after) = (Arc::new(AtomicI64::new(omitted)), Arc::new(AtomicI64::new(heartbeats)));
+            let mut grid = omitting(move |action| match action {
+                Action::Frames { .. } => before.fetch_sub(1, Relaxed) == 0,
+                _ => before.load(Relaxed) < 0 && is_heartbeat(action) && after.fetch_sub(1, Relaxed) > 0,
+            });
+            let (delivered, longest) = send(&mut grid, &MIXED);
+            assert!(
+                delivered == OWN && longest.as_millis() < within_ms,
+                "{omitted}: {delivered:?} in {longest:?}"
+            );
+            assert_eq!(grid.world.counters(grid.id("x"))[Counter::Repaired], 1);
+        }
+    }
 }
 
 #[test]
@@ -176,6 +204,22 @@ fn with_no_subscriber_it_confirms_its_own_batches_and_fetches_no_others() {
     }
     // The simulator keeps no record of what its first run had, so the first comes twice.
     assert_eq!(grid.world.counters(x)[Counter::Timed], OWN.len() as u64 + 1);
+}
+
+#[test]
+fn with_no_subscriber_it_does_not_lag_by_others_batches_that_went_by_during_a_cut() {
+    let mut grid = Grid::new(sample().mesh());
+    let (x, relay) = (grid.id("x"), grid.id("r"));
+    assert!(grid.is_committed("s", 1, &["x"], None));
+    grid.world.kill(relay);
+    (2..8).for_each(|request| assert!(grid.is_committed("s", request, &["y"], None)));
+    grid.wait(5);
+    grid.world.start(relay);
+    grid.wait(8);
+    grid.world.request(x, Lane::Mesh, Request::Status { ticket: 0 });
+    let [Answer::Status(json)] = &grid.wait(1)[..] else { panic!("no status") };
+    let status = serde_json::from_str::<Status>(json).unwrap().nodes[0].streams["s"];
+    assert_eq!((status.state, status.newest, status.lag), (State::Live, 7, 0));
 }
 
 #[test]
