@@ -66,8 +66,18 @@ impl Demand<'_> {
             }
             unaccounted.into_iter().for_each(|seqs| accounts.questions.want(seqs, now));
             wants.truncate(MAX_HOLES / 2);
-            if reach == 0 || Some(it.position.next) != front {
-                wants.iter_mut().for_each(|want| want.class = Class::Backlog);
+            let (position, is_front) = (it.position.next, Some(it.position.next) == front);
+            if reach == 0 || !is_front {
+                let waits = it.credit > 0 && store.get(position).is_none();
+                let class = it.prefetch.backlog(
+                    position,
+                    (it.timely, is_front),
+                    waits,
+                    self.horizon,
+                    self.routes,
+                    now,
+                );
+                wants.iter_mut().for_each(|want| want.class = class);
             }
             readers.extend((!wants.is_empty()).then_some(Reader { owner: it.owner, weight: 1.0, wants }));
         }

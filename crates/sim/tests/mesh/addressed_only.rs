@@ -145,7 +145,7 @@ fn once_it_returns_it_fetches_its_own_alone_and_has_gaps_for_those_that_expired(
 
 #[test]
 fn a_position_from_a_log_that_was_put_back_passes_over_nothing() {
-    for is_put_back in [false, true] {
+    for (is_put_back, age_s) in [(false, 0), (true, 0), (false, 60), (true, 60)] {
         let mut grid = Grid::new(sample().mesh());
         let (x, all) = (grid.id("x"), Vec::from_iter(grid.mesh.nodes.keys().copied()));
         let restart = |grid: &mut Grid, disks: &[rankcast_wire::disk::MemoryDisk]| {
@@ -165,6 +165,7 @@ fn a_position_from_a_log_that_was_put_back_passes_over_nothing() {
         restart(&mut grid, if is_put_back { &snapshot } else { &[] });
         assert!(grid.is_committed("s", 2, &[if is_put_back { "x" } else { "y" }], None));
         (3..).zip(["y", "x"]).for_each(|(request, to)| assert!(grid.is_committed("s", request, &[to], None)));
+        grid.wait(age_s);
         let told = grid.subscribe(x, Start::After { next: 3, history: history.unwrap() });
         let has_failed =
             told.iter().any(|it| matches!(it, Answer::Failed(why) if why.contains("gone back in time")));

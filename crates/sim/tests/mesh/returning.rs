@@ -181,6 +181,17 @@ fn both_are_served_behind_a_long_narrow_trunk() {
 }
 
 #[test]
+fn both_are_served_behind_it_at_a_receiver_that_is_addressed_only() {
+    let sample = || {
+        let mut sample = chain();
+        let x = sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap();
+        (x.addressed_only, x.addressed_rate, x.addressed_bytes) = (true, Some(50), Some(14_400));
+        sample
+    };
+    Case { sample, narrow: &["a--b"], delay_ms: 50, ..USUAL }.assert_both_are_served();
+}
+
+#[test]
 fn both_are_served_on_a_lossy_link() {
     Case { loss: 0.01, delay_ms: 25, mbit: 15.0, ..USUAL }.assert_both_are_served();
 }
