@@ -152,6 +152,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [alerts](alerts.md): Alerts must not go blind when a series is absent. A receiver had been frozen for 52 s with no alert.
 - [timing-a-machine](timing-a-machine.md): `doctor` times work whose cost the table gives. It had passed a relay with one core for the whole grid's load.
 - [lag](lag.md): Lag counts from what a consumer has not acknowledged. A hung or dead consumer no longer shows as `live`.
+- [why-late](why-late.md): A monitor names what makes a substation late. Faults are pushed and figures are pulled, so a sound mesh carries neither.
 - [console](console.md): The console shows causes, and sums up. One outage had been 1,740 lines.
 - [history](history.md): The monitor asks for the record of batches. Other nodes keep only a ring.
 - [hostile-gossip](hostile-gossip.md): Relays check gossip, and keep each node to a share. A flood on the monitor's link fell from 4.3 MB/s to under 60 KB/s.

@@ -56,6 +56,11 @@ groups:
         for: 15s
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.subject }} is behind on {{ $labels.stream }}" }
+      - alert: ConsumerSlow
+        expr: max by (subject, stream, consumer) (rankcast_consumer_slow) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations: { summary: "Batches of {{ $labels.stream }} wait at {{ $labels.subject }} for {{ or $labels.consumer \"a subscriber\" }}" }
 
   - name: rankcast-recoverable
     interval: 5s
@@ -119,7 +124,7 @@ groups:
             rate(rankcast:counter{counter="late"}[5m]) / ignoring (counter) rate(rankcast:counter{counter="timed"}[5m]) > 0.01)
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value | humanizePercentage }} of batches take over 50 ms to {{ $labels.node }}" }
+        annotations: { summary: "{{ $value | humanizePercentage }} of batches reach {{ $labels.node }} late; `rankcast why` has the cause" }
       - alert: BadLink
         expr: max by (link, towards, kind) (rankcast_bad_link) > 0
         for: 1m
@@ -140,6 +145,11 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} keeps shedding traffic" }
+      - alert: NodeStalled
+        expr: max by (subject) (rankcast_stalled) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.subject }} is short of processor time" }
       - record: rankcast:version
         expr: |
           max by (node) (

@@ -16,6 +16,7 @@ tests:
       - { series: 'rankcast_unheard{node="m", subject="x"}', values: 0x15 }
       - { series: 'rankcast_topology_version{node="m"}', values: 2x15 }
       - { series: 'rankcast_topology_version{node="x"}', values: 1 1 2x13 }
+      - { series: 'rankcast_consumer_slow{node="x", subject="x", stream="s", consumer="c"}', values: 0x15 }
       - { series: 'rankcast_timed_total{node="x"}', values: 0+1000x15 }
       - { series: 'rankcast_repaired_total{node="x"}', values: 0+5x15 }
       - { series: 'rankcast_late_total{node="x"}', values: 0+5x15 }
@@ -57,6 +58,9 @@ tests:
       - { series: 'rankcast_unheard{node="m", subject="k1"}', values: 0x15 }
       - { series: 'rankcast_unheard{node="m", subject="k2"}', values: 1x15 }
       - { series: 'rankcast_bad_link{node="m", link="l", towards="x", kind="down"}', values: 1x15 }
+      - { series: 'rankcast_consumer_slow{node="m", subject="y", stream="s", consumer="c"}', values: 1x15 }
+      - { series: 'rankcast_consumer_slow{node="y", subject="y", stream="s", consumer="c"}', values: 1x15 }
+      - { series: 'rankcast_stalled{node="m", subject="x"}', values: 0.4x15 }
       - { series: 'rankcast_topology_version{node="m"}', values: 2x15 }
       - { series: 'rankcast_topology_version{node="x"}', values: 1x15 }
       - { series: 'rankcast_timed_total{node="x"}', values: 0+1000x15 }
@@ -76,6 +80,8 @@ tests:
           - { labels: '{alertname="KeeperOut"}', value: 2 }
           - { labels: '{alertname="ReceiverSilent"}', value: 1 }
           - { labels: '{alertname="ReceiverBehind"}', value: 1 }
+          - { labels: '{alertname="ConsumerSlow"}', value: 1 }
+          - { labels: '{alertname="NodeStalled"}', value: 1 }
           - { labels: '{alertname="BatchesExpired"}', value: 1 }
           - { labels: '{alertname="ErrorsWithoutAName"}', value: 1 }
           - { labels: '{alertname="LivingOnRepair"}', value: 1 }

@@ -168,6 +168,11 @@ impl Client {
         Ok(self.0.get_status(proto::StatusRequest {}).await?.into_inner().json)
     }
 
+    /// A monitor's account of why a receiver is late, as JSON.
+    pub async fn why(&mut self, receiver: &str) -> Result<String, Error> {
+        Ok(self.0.why(proto::WhyRequest { receiver: receiver.into() }).await?.into_inner().json)
+    }
+
     /// The signed topology in force, as in a `topology.signed` file.
     pub async fn topology(&mut self) -> Result<Bytes, Error> {
         Ok(self.0.get_topology(proto::TopologyRequest {}).await?.into_inner().topology)

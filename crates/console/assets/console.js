@@ -79,6 +79,8 @@ async function poll() {
       map.setMesh(mesh);
       mapVersion = mesh.version;
     }
+    // Only a monitor can say why, and the rest of the page is of use without that.
+    if (view.node?.role === "receiver") view.why = await load(`why/${encodeURIComponent(view.node.name)}`, ANSWER_MS).catch(() => null);
     if (own !== polls) return;
     page = view.substations.page;
     render(view, selection);

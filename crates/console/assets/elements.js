@@ -6,6 +6,7 @@ export const percent = (part, whole) => (whole ? `${number((100 * (part ?? 0)) /
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const delay = (ms) => (ms === null ? "–" : `${number(ms, 1)} ms`);
+export const rate = (mbit) => (mbit < 1 ? `${number(mbit * 1e3)} kbit/s` : `${number(mbit, 1)} Mbit/s`);
 export const words = (name) => name.replace("_", " ");
 export const joined = (parts, between = ", ") => parts.flatMap((part) => [between, part]).slice(1);
 
@@ -23,6 +24,11 @@ export function element(tag, className, ...children) {
 export const span = (className, ...children) => element("span", className, ...children);
 export const state = (name) => span(name, words(name));
 export const row = (...cells) => element("tr", "", cells.map((cell) => element("td", "", cell)));
+
+export function table(heads, rows) {
+  const head = element("tr", "", heads.map((text) => element("th", "", text)));
+  return rows.length ? element("table", "", element("thead", "", head), element("tbody", "", rows)) : [];
+}
 
 // What is selected is in the address, so the browser can go back to it and bookmark it.
 export const address = (selection) => `#${new URLSearchParams(selection)}`;

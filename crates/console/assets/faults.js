@@ -1,11 +1,14 @@
 // The panels that say what is wrong. One with nothing to say is hidden.
 
-import { byId, counted, duration, element, excerpt, joined, link, nodeLink, number, percent, regionLink, span, update, words } from "./elements.js";
+import { byId, counted, delay, duration, element, excerpt, joined, link, nodeLink, number, percent, rate, regionLink, span, update, words } from "./elements.js";
 import { groupBy } from "./layout.js";
 
 export const roleName = (role) => (role === "receiver" ? "substation" : role);
 export const faultClass = (kind) => (kind === "down" ? "down" : "faulty");
-export const direction = ({ ends, loss }) => `toward ${ends[1]}${loss ? `, losing up to ${percent(loss, 1)}` : ""}`;
+export const direction = ({ ends, loss, delay_ms, capacity_mbit }) =>
+  [`toward ${ends[1]}`, delay_ms && `taking ${delay(delay_ms)}`, capacity_mbit && `carrying ${rate(capacity_mbit)}`, loss && `losing up to ${percent(loss, 1)}`]
+    .filter(Boolean)
+    .join(", ");
 
 const listed = (title, names, show) => (names.total ? element("p", "", span("quiet", `${title}: `), excerpt(names, show)) : "");
 const item = (...children) => element("li", "", ...children);

@@ -24,6 +24,10 @@ impl Monitor for Mock {
     async fn status(&self) -> Option<String> {
         tokio::fs::read_to_string(&self.status).await.ok()
     }
+
+    async fn why(&self, _: String) -> Option<String> {
+        None
+    }
 }
 
 fn mesh(receivers: usize, with_positions: bool, with_regions: bool) -> Mesh {

@@ -23,7 +23,7 @@ use crate::{
 /// Half of the page's period: one browser always gets a new status, and any number cost the node two a second.
 const SHARED_FOR: Duration = Duration::from_millis(500);
 
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css", include_str!("../assets/console.css")),
     ("/console.js", "text/javascript", include_str!("../assets/console.js")),
@@ -33,6 +33,7 @@ const ASSETS: [(&str, &str, &str); 9] = [
     ("/map.js", "text/javascript", include_str!("../assets/map.js")),
     ("/node.js", "text/javascript", include_str!("../assets/node.js")),
     ("/tables.js", "text/javascript", include_str!("../assets/tables.js")),
+    ("/why.js", "text/javascript", include_str!("../assets/why.js")),
 ];
 
 struct Console<M> {
@@ -52,6 +53,7 @@ pub fn router<M: Monitor>(monitor: M, folder: &FilePath) -> Router {
         .route("/map.json", get(map::<M>))
         .route("/overview.json", get(overview::<M>))
         .route("/status.json", get(status::<M>))
+        .route("/why/{receiver}", get(why::<M>))
         .route("/proofs/{relay}", get(proof::<M>))
         .with_state(Arc::new(Console { monitor, folder: folder.into(), latest: Mutex::default() }))
 }
@@ -71,6 +73,14 @@ async fn overview<M: Monitor>(
 
 async fn status<M: Monitor>(State(console): Shared<M>) -> Result<impl IntoResponse, StatusCode> {
     Ok(([(header::CONTENT_TYPE, "application/json")], console.status().await?))
+}
+
+async fn why<M: Monitor>(
+    State(console): Shared<M>,
+    Path(receiver): Path<String>,
+) -> Result<impl IntoResponse, StatusCode> {
+    let json = console.monitor.why(receiver).await.ok_or(StatusCode::NOT_FOUND)?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 /// The file's name comes from the node, never from the request.

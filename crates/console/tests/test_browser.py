@@ -78,6 +78,15 @@ def test_a_substation_has_a_page(page):
     expect(page.locator("#rows")).to_be_visible()
 
 
+def test_a_substations_page_shows_its_routes_with_measured_figures_and_a_verdict(page):
+    page.goto(page.url + "#node=receiver7")
+    expect(page.locator("#verdict")).to_have_text(re.compile(r"^receiver7 is (on time|late)"))
+    expect(page.locator(".route h3")).to_have_text(["The route of source1", "The route of source2"])
+    last_hop = page.locator(".route").first.locator("tr", has_text="→ receiver7").first
+    figures = ["→", r"^[\d.,]+ msdeclared", r"^[\d.]+%declared", r"^[\d.]+ [kM]bit/s"]
+    expect(last_hop.locator("td")).to_have_text([re.compile(figure) for figure in figures])
+
+
 def test_the_whole_status_is_still_served(lab):
     status = json.load(urllib.request.urlopen(f"{lab}/status.json"))
     assert sum(node["role"] == "receiver" for node in status["nodes"]) == 12

@@ -24,6 +24,8 @@ const VERY_LATE: Duration = Duration::from_millis(250);
 const LATE: Duration = Duration::from_millis(60);
 /// At format 6 repairs come in a burst after each heartbeat, and those may be a second apart.
 const CALM: Duration = Duration::from_secs(2);
+/// A wait that is longer than this is a stall, which operators are told of.
+const STALL: Duration = Duration::from_millis(20);
 /// An idle machine's timers are not as late as this.
 const LEAST_LAG: Duration = Duration::from_millis(5);
 
@@ -50,11 +52,15 @@ pub(crate) struct Detector {
     /// The latest wake-up in each eighth of the last [`CALM`], the present one first, and when that ends.
     wakes: ([Duration; 8], Time),
     pub lag: Duration,
+    /// The time in stalls that has yet to be counted, and when the last of them ended.
+    pub stalled: Duration,
+    stall_ended: Time,
 }
 
 impl Detector {
     /// Takes a wake-up that was due by `expected`.
     pub fn woke(&mut self, expected: Time, now: Time) {
+        self.waited(expected, now);
         // Once work is due, to wait for a processor is no rest.
         self.rested.1 += now.min(expected).since(self.worked);
         if self.rested.1 >= VERY_LATE / 10 {
@@ -87,6 +93,7 @@ impl Detector {
 
     /// Takes frames that `reached` the machine then, and whose turn has come `now`. Returns whether they were late, and that was no hiccup.
     pub fn opened(&mut self, reached: Time, now: Time) -> bool {
+        self.waited(reached, now);
         let wait = now.since(reached);
         let is_late = wait > LATE && !matches!(self.state, State::Prompt);
         let stands = wait > LATE
@@ -109,6 +116,12 @@ impl Detector {
         };
         // A queue that has lasted need not be worked off first, as word of it must outrun the charges that it explains.
         is_late && lasts || wait.min(self.lag) > LATE
+    }
+
+    fn waited(&mut self, since: Time, now: Time) {
+        if now.since(since) > STALL {
+            self.stalled += now.since(since.max(std::mem::replace(&mut self.stall_ended, now)));
+        }
     }
 
     fn is_busy(&self, now: Time) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Identity, LinkHealth, Time, earliest};
+use rankcast_wire::{Counter, Identity, LinkHealth, Time, earliest};
 
 use crate::{
     Host, Mail, Placement,
@@ -111,6 +111,10 @@ impl<O: Clone> Driver<O> {
             links.advance(&mut self.worker, host);
         }
         self.worker.load.worked(host.now());
+        if !self.worker.load.stalled.is_zero() {
+            let stalled = std::mem::take(&mut self.worker.load.stalled);
+            host.count(Counter::StalledMicroseconds, stalled.as_micros() as u64);
+        }
     }
 
     /// Tells the neighbours that the node is going, so that they need not wait to find out.

@@ -42,8 +42,7 @@ pub(crate) struct Caller {
 impl Caller {
     /// Takes a sealed pulse that has opened, and returns whether it is the latest. One that was held back opens too.
     pub fn is_latest(&mut self, sealed: &[u8]) -> bool {
-        let &[_, _, a, b, c, d, ..] = sealed else { return false };
-        let number = u32::from_be_bytes([a, b, c, d]);
+        let Some(number) = crate::datagram::number_in(sealed) else { return false };
         let is_latest = self.pulse.is_none_or(|last| number.wrapping_sub(last).cast_signed() > 0);
         if is_latest {
             self.pulse = Some(number);

@@ -47,6 +47,11 @@ pub(crate) fn slot_in(datagram: &[u8]) -> Option<Slot> {
     datagram.first_chunk().map(|&slot| Slot::from_be_bytes(slot))
 }
 
+/// The low bits of a sealed datagram's number.
+pub(crate) fn number_in(sealed: &[u8]) -> Option<u32> {
+    sealed.get(size_of::<Slot>()..)?.first_chunk().map(|&number| u32::from_be_bytes(number))
+}
+
 /// Who a datagram claims to be for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

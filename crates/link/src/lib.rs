@@ -16,6 +16,7 @@ mod live;
 mod liveness;
 mod messages;
 mod rekey;
+mod sounding;
 mod terms;
 
 pub use caller::unlabel;

@@ -18,6 +18,7 @@ use crate::{
     liveness::{CLEAN, History, Liveness, PADDED},
     messages::{Connection, Sample, Sender, Soft},
     rekey::{self, Proofs},
+    sounding::{STAMP_BYTES, Sounding},
 };
 
 pub(crate) struct Live {
@@ -33,6 +34,7 @@ pub(crate) struct Live {
     pub soft: Soft,
     pub sender: Sender,
     pub control: Control,
+    pub sounding: Sounding,
 }
 
 impl Live {
@@ -57,6 +59,7 @@ impl Live {
             soft: Soft::new(terms, health),
             sender: Sender::new(terms),
             control: Control::new(now, terms, gate),
+            sounding: Sounding::default(),
         };
         live.control.update(now, None, Default::default(), terms, gate, &mut live.sender);
         live
@@ -138,7 +141,8 @@ impl Live {
     ) -> Result<usize, Option<Time>> {
         // News of waiting goes before the acknowledgements that it explains.
         let has_news = self.finish_sent && self.control.reports.is_news(now.0);
-        let (segment, priority, more_wait) = if let Some(bodies) = self.soft.take() {
+        let stamp = || stamp(now.0, &mut self.sounding, &self.control, &self.gate);
+        let (segment, priority, more_wait) = if let Some(bodies) = self.soft.take(stamp) {
             let (twice, segment) =
                 (Vec::from_iter(bodies.iter().chain(&bodies)), bodies[0].len() + SEAL_BYTES);
             buffer.resize(twice.len() * segment, 0);
@@ -181,6 +185,9 @@ impl Live {
     fn pulse(&mut self, now: Time, flags: u8, terms: &Terms, buffer: &mut Vec<u8>) -> usize {
         let health = *self.gate.health();
         let mut pulse = vec![flags | if self.soft.judge(health) { CLEAN } else { 0 }];
+        if flags & PADDED == 0 {
+            pulse.extend(stamp(now, &mut self.sounding, &self.control, &self.gate).into_iter().flatten());
+        }
         self.control.reports.tell(now, health, self.gate.measures.load(Relaxed), &mut pulse);
         if flags & PADDED != 0 {
             pulse.resize(terms.max_datagram - SEAL_BYTES, 0);
@@ -207,6 +214,10 @@ impl Live {
         }
         self.connection.incoming.ended.take().map_or(Ok(()), Err)
     }
+}
+
+fn stamp(now: Time, sounding: &mut Sounding, control: &Control, gate: &Gate) -> Option<[u8; STAMP_BYTES]> {
+    gate.measures.load(Relaxed).then(|| sounding.stamp(now, &control.reports)).flatten()
 }
 
 /// Whether a topic makes a link busy. The others flood every link all the time.

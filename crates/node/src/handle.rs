@@ -189,6 +189,7 @@ impl Handle {
         let bytes = match &request {
             Request::Publish { publish, .. } => publish.payload.len(),
             Request::Apply { topology, .. } => topology.len(),
+            Request::Why { receiver, .. } => receiver.len(),
             _ => 0,
         };
         let mail = Mail::Call(lane, ticket, request, Caller { callback, _open: self.shared.calls.clone() });

@@ -3,6 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+pub use rankcast_receipts::ConsumerLag;
 use rankcast_topology::{Format, Mesh, NodeId, Role};
 pub use rankcast_wire::charter::DiskStatus;
 use rankcast_wire::{
@@ -79,12 +80,18 @@ pub struct Suspected {
 pub struct BadLink {
     /// The link.
     pub link: String,
-    /// The sender, then the node that reports the fault.
+    /// The sender, then the other end. That reports the fault, though either may find a link narrow.
     pub ends: [String; 2],
     /// The fault.
     pub kind: LinkFault,
     /// The share of datagrams lost, where that is well above the declared one.
     pub loss: Option<f32>,
+    /// Half of a slow link's round trip.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<f64>,
+    /// What a narrow link carries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity_mbit: Option<f64>,
 }
 
 /// A node's last word about itself.
@@ -124,6 +131,39 @@ pub struct NodeStatus {
     /// From a source or a keeper: who keeps and writes its log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log: Option<Log>,
+    /// If it says that it is short of processor time: the share of the time for which its work waits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stalled: Option<f32>,
+    /// A receiver's consumers. A monitor knows only of the slow ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub consumers: Vec<Consumer>,
+    /// From a receiver about itself: how long each stream's batches have taken.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub delays: BTreeMap<String, Delays>,
+}
+
+/// A consumer of one stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Consumer {
+    /// The stream.
+    pub stream: String,
+    /// How far it is behind.
+    #[serde(flatten)]
+    pub lag: ConsumerLag,
+}
+
+/// The upper bounds of the histogram of delays.
+pub const DELAY_BOUNDS_MS: [u64; 12] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000];
+
+/// A histogram of the delays from a source, as far as the two wall clocks agree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Delays {
+    /// The batches in each bucket of [`DELAY_BOUNDS_MS`], and then those beyond the last.
+    pub batches: [u64; DELAY_BOUNDS_MS.len() + 1],
+    /// The sum of their delays.
+    pub sum_us: u64,
+    /// A batch that takes longer than this is late, once there is a plan.
+    pub late_after_us: Option<u64>,
 }
 
 impl NodeStatus {

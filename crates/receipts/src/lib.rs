@@ -18,7 +18,7 @@ mod tally;
 pub use forwarder::Forwarder;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Outbox, Time, api::Request};
-pub use responder::{Arrival, Handed, Lag, Passage, Responder, Sight};
+pub use responder::{Arrival, ConsumerLag, Handed, Lag, Passage, Responder, Sight};
 pub use tally::{Log, Tally};
 
 /// A node's part in one stream's receipts.

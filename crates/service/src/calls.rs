@@ -5,9 +5,10 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, outcome, rankcast_server::Rankcast};
 use rankcast_node::Handle;
+use rankcast_protocol::why::Why;
 use rankcast_ring::Patience;
 use rankcast_wire::{
-    Lane,
+    BEAT, Lane,
     api::{self, Answer},
     encode,
 };
@@ -221,6 +222,10 @@ impl Rankcast for Calls {
         Ok(Response::new(proto::StatusReply { json: status(&self.node).await? }))
     }
 
+    async fn why(&self, request: Request<proto::WhyRequest>) -> Reply<proto::StatusReply> {
+        Ok(Response::new(proto::StatusReply { json: why(&self.node, &request.get_ref().receiver).await? }))
+    }
+
     async fn trace(&self, request: Request<proto::TraceRequest>) -> Reply<proto::TraceReply> {
         crate::history::trace(&self.node, request.into_inner()).await.map(Response::new)
     }
@@ -241,6 +246,24 @@ impl Rankcast for Calls {
             Answer::Applied(version) => Ok(Response::new(proto::ApplyReply { version })),
             Answer::Failed(reason) => Err(Status::failed_precondition(reason)),
             other => Err(failure(other)),
+        }
+    }
+}
+
+/// Asks a monitor why a receiver is late, and again until the nodes on its route have answered, or have had time to.
+async fn why(node: &Handle, receiver: &str) -> Result<String, Status> {
+    let given_up = tokio::time::Instant::now() + 8 * BEAT;
+    loop {
+        match ask(node, Lane::Mesh, |ticket| api::Request::Why { ticket, receiver: receiver.into() }).await? {
+            Answer::Status(json)
+                if tokio::time::Instant::now() >= given_up
+                    || !serde_json::from_str(&json).is_ok_and(|why: Why| why.pending) =>
+            {
+                return Ok(json);
+            }
+            Answer::Status(_) => tokio::time::sleep(BEAT / 5).await,
+            Answer::Failed(reason) => return Err(Status::failed_precondition(reason)),
+            other => return Err(failure(other)),
         }
     }
 }

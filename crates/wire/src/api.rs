@@ -53,6 +53,8 @@ pub enum Request {
     Unsubscribe { ticket: Ticket },
     /// To the mesh lane: asks what the node knows of the mesh.
     Status { ticket: Ticket },
+    /// To a monitor's mesh lane: asks why a receiver is late. It answers with what it has, and asks the mesh for the rest.
+    Why { ticket: Ticket, receiver: String },
     /// To the mesh lane: offers an encoded, signed topology.
     Apply { ticket: Ticket, topology: Bytes },
 }
@@ -217,7 +219,7 @@ pub enum Answer {
     Outlived(Seq),
     /// To a subscription that sends [`Request::Read`]: whether a publisher now waits for receipts. At first none does.
     Awaited(bool),
-    /// Answers [`Request::Status`], as JSON.
+    /// Answers [`Request::Status`] and [`Request::Why`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.
     Applied(u64),

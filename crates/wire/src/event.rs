@@ -129,6 +129,10 @@ pub enum State {
 pub enum LinkFault {
     /// Nothing arrives.
     Down,
+    /// It carries under half of what is declared.
+    Narrow,
+    /// Its round trip is far longer than declared.
+    Slow,
     /// It loses far more than declared.
     Lossy,
     /// Datagrams fail their seal.
@@ -145,6 +149,8 @@ impl fmt::Display for LinkFault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Down => "down",
+            Self::Narrow => "narrow",
+            Self::Slow => "slow",
             Self::Lossy => "lossy",
             Self::Corrupting => "corrupting",
             Self::Overloaded => "overloaded",

@@ -74,7 +74,7 @@ pub enum Carriage {
     OnBeat(Duration),
 }
 
-/// What one end has seen of a link's inbound direction. Counts are totals since the node started.
+/// What one end has seen of a link, and above all of its inbound direction. Counts are totals since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkHealth {
     /// Sealed datagrams that opened.
@@ -85,8 +85,14 @@ pub struct LinkHealth {
     pub loss_runs: u64,
     /// Datagrams that failed their seal, or their UDP checksum.
     pub damaged: u64,
-    /// The smoothed round trip, in microseconds.
+    /// The present round trip, in microseconds.
     pub round_trip_us: u64,
+    /// The bytes that this end has sent, IP headers included.
+    pub sent_bytes: u64,
+    /// The bytes a second that it may send, if a limit is declared or measured.
+    pub outward_rate: Option<u64>,
+    /// The bytes a second that reach it at most, if it has measured far less than is declared.
+    pub inward_rate: Option<u64>,
     /// Those received so lately that the gaps between them do not count as lost yet.
     #[serde(skip)]
     pub unsettled: u64,

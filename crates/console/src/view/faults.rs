@@ -77,6 +77,8 @@ impl<'a> Faults<'a> {
 pub(super) fn trouble(node: Node, version: u64) -> Option<String> {
     if let Some(loss) = node.loss() {
         Some(loss)
+    } else if node.stalled.is_some() && !node.is_out {
+        Some("short of processor time".into())
     } else if node.is_out || node.role == Role::Receiver {
         None
     } else if let Some(other) = node.version.filter(|&own| own != version) {

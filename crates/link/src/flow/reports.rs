@@ -1,6 +1,6 @@
 //! What each end tells the other in its pulses.
 //!
-//! After a pulse's flags come the hold and the lag in microseconds (4 B each), the missing frames in percent (1 B), and the MiB
+//! After a pulse's flags and any [stamp](crate::sounding) come the hold and the lag in microseconds (4 B each), the missing frames in percent (1 B), and the MiB
 //! that may wait behind lost packets (1 B). From format 7, a link that is in use adds a byte of 1, or of 2 if its delivery is
 //! steady, and six numbers (4 B each): the two of [`Arrivals`], the rate that this end has found for its own sending, and the counts of [`Fates`].
 //! That byte is 4 more while this end probes a shaper. While the neighbour does, it is 2 more, and the two numbers of a [`Tally`] follow.

@@ -4,8 +4,8 @@
 //! can do without one. Each datagram goes twice in one batch instead, which wakes nobody. That is enough only while a link
 //! seldom loses two in a row, so on any other link, and beyond a small budget, soft state goes over QUIC like the rest.
 //!
-//! A datagram holds a serial (4 B), which its copy shares, then messages, then zeros. Each message follows its length
-//! (2 B), its lane's slot (2 B) and its topic (1 B).
+//! A datagram holds a serial (4 B), which its copy shares, then any [stamp](crate::sounding), then messages, then zeros. Each
+//! message follows its length (2 B), its lane's slot (2 B) and its topic (1 B).
 
 use bytes::{Buf, BufMut, Bytes};
 use rankcast_topology::SEAL_BYTES;
@@ -16,6 +16,7 @@ use crate::{
     Terms,
     datagram::{lane_of, slot_of},
     frames::Window,
+    sounding::STAMP_BYTES,
 };
 
 /// Sealed, this is QUIC's least datagram, which crosses even a path whose MTU is declared wrong.
@@ -125,19 +126,30 @@ impl Soft {
         true
     }
 
-    /// The bodies that wait, padded to one length. Each is to be sealed twice.
-    pub(crate) fn take(&mut self) -> Option<Vec<Vec<u8>>> {
+    /// The bodies that wait, padded to one length, with a `stamp` if there is room. Each is to be sealed twice.
+    pub(crate) fn take(&mut self, stamp: impl FnOnce() -> Option<[u8; STAMP_BYTES]>) -> Option<Vec<Vec<u8>>> {
+        if let Some(body) = self.bodies.first_mut().filter(|body| body.len() + STAMP_BYTES <= BODY_BYTES)
+            && let Some(stamp) = stamp()
+        {
+            body.extend(stamp);
+            body[SERIAL_BYTES..].rotate_right(STAMP_BYTES);
+        }
         let longest = self.bodies.iter().map(Vec::len).max()?;
         self.bodies.iter_mut().for_each(|body| body.resize(longest, 0));
         Some(std::mem::take(&mut self.bodies))
     }
 
     /// The messages in a body, up to the first that is malformed. Its copy has none.
-    pub(crate) fn read(&mut self, mut body: Bytes) -> impl Iterator<Item = (Lane, Topic, Bytes)> + use<> {
+    pub(crate) fn read<F: FnOnce(&mut Bytes)>(
+        &mut self,
+        mut body: Bytes,
+        take_stamp: F,
+    ) -> impl Iterator<Item = (Lane, Topic, Bytes)> + use<F> {
         let serial = body.try_get_u32().map(|serial| self.serials.expand(serial));
         if !serial.is_ok_and(|serial| self.serials.admit(serial, &mut LinkHealth::default())) {
             body.clear();
         }
+        take_stamp(&mut body);
         std::iter::from_fn(move || {
             let len = usize::from(body.try_get_u16().ok()?);
             let lane = lane_of(body.try_get_u16().ok()?)?;

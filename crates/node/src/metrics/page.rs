@@ -3,11 +3,13 @@
 use std::{collections::BTreeSet, sync::atomic::AtomicU64};
 
 use prometheus_client::{
-    encoding::text::encode,
-    metrics::{counter::Counter as Total, family::Family, gauge::Gauge},
+    encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
+    metrics::{MetricType, counter::Counter as Total, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rankcast_protocol::status::{NodeStatus, State, Status, StreamStatus};
+use rankcast_protocol::status::{
+    ConsumerLag, DELAY_BOUNDS_MS, Delays, NodeStatus, State, Status, StreamStatus,
+};
 use rankcast_topology::{Mesh, Role};
 use rankcast_wire::{Counter, LinkHealth};
 
@@ -16,7 +18,8 @@ use crate::shared::{Shared, lock};
 type Labels = Vec<(&'static str, String)>;
 type LinkTotal = (&'static str, &'static str, fn(&LinkHealth) -> u64);
 
-const LINK_TOTALS: [LinkTotal; 4] = [
+const LINK_TOTALS: [LinkTotal; 5] = [
+    ("link_sent_bytes", "Bytes sent, IP headers included", |health| health.sent_bytes),
     ("link_received", "Sealed datagrams that opened", |health| health.received),
     ("link_lost", "Sealed datagrams that never opened", |health| health.lost),
     ("link_loss_runs", "The runs that losses came in", |health| health.loss_runs),
@@ -53,6 +56,7 @@ pub(super) fn render(shared: &Shared, status: Option<&Status>) -> String {
     if let Some(status) = status {
         page.faults(status);
         page.standings(status);
+        page.deliveries(status);
         page.taken(status, &mesh);
         page.others(status);
     }
@@ -72,6 +76,29 @@ fn flag(set: bool) -> f64 {
 /// A variant's name as JSON has it.
 fn word(variant: impl serde::Serialize) -> String {
     serde_json::to_value(variant).ok().and_then(|word| word.as_str().map(String::from)).unwrap_or_default()
+}
+
+/// Histograms that have been counted elsewhere.
+#[derive(Debug)]
+struct Histograms(Vec<(Labels, Delays)>);
+
+impl EncodeMetric for Histograms {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(labels, Delays { batches, sum_us, .. })| {
+            let bounds = DELAY_BOUNDS_MS.iter().map(|&ms| ms as f64 / 1e3).chain([f64::INFINITY]);
+            let (sum, buckets) = (*sum_us as f64 / 1e6, Vec::from_iter(bounds.zip(*batches)));
+            encoder.encode_family(labels)?.encode_histogram::<NoLabelSet>(
+                sum,
+                batches.iter().sum(),
+                &buckets,
+                None,
+            )
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 struct Page(Registry);
@@ -127,7 +154,19 @@ impl Page {
             links().map(|(link, up, _)| (link, flag(up))),
         );
         let round_trips = links().map(|(link, _, health)| (link, health.round_trip_us as f64 / 1e6));
-        self.gauges("link_round_trip_seconds", "The link's smoothed round trip", round_trips);
+        self.gauges("link_round_trip_seconds", "The link's present round trip", round_trips);
+        let rates = links().filter_map(|(link, _, health)| Some((link, health.outward_rate? as f64)));
+        self.gauges(
+            "link_rate_bytes",
+            "The bytes a second that the link may be sent, as declared or measured",
+            rates,
+        );
+        let narrow = links().filter_map(|(link, _, health)| Some((link, health.inward_rate? as f64)));
+        self.gauges(
+            "link_inbound_rate_bytes",
+            "The bytes a second that a link brings at most, if it is timed as narrow",
+            narrow,
+        );
     }
 
     fn faults(&mut self, status: &Status) {
@@ -188,6 +227,51 @@ impl Page {
             node.alarms.iter().map(move |kind| (vec![subject(node), ("kind", kind.clone())], 1.0))
         });
         self.gauges("reported_alarm", "Alarms that another node raised in the last ten minutes", alarms);
+    }
+
+    /// What holds deliveries up, and how long they take. A monitor knows only of what is wrong.
+    fn deliveries(&mut self, status: &Status) {
+        let stalled =
+            status.nodes.iter().filter_map(|node| Some((vec![subject(node)], node.stalled?.into())));
+        self.gauges(
+            "stalled",
+            "For a node that is short of processor time, the share of the time that its work waits",
+            stalled,
+        );
+        let consumers = |read: fn(&ConsumerLag) -> f64| {
+            status.nodes.iter().flat_map(move |node| {
+                node.consumers.iter().map(move |it| {
+                    let name = it.lag.name.clone().unwrap_or_default();
+                    (vec![subject(node), ("stream", it.stream.clone()), ("consumer", name)], read(&it.lag))
+                })
+            })
+        };
+        self.gauges(
+            "consumer_lag",
+            "Batches that a consumer has yet to acknowledge",
+            consumers(|it| it.lag as f64),
+        );
+        self.gauges(
+            "consumer_age_seconds",
+            "The age of the oldest of them",
+            consumers(|it| it.age_ms as f64 / 1e3),
+        );
+        self.gauges(
+            "consumer_slow",
+            "Whether an overdue batch waits for the consumer",
+            consumers(|it| flag(it.slow)),
+        );
+        let delays = status.nodes.iter().flat_map(|node| &node.delays);
+        let delays =
+            Vec::from_iter(delays.map(|(stream, &delays)| (vec![("stream", stream.clone())], delays)));
+        let limits =
+            delays.iter().filter_map(|(stream, it)| Some((stream.clone(), it.late_after_us? as f64 / 1e6)));
+        self.gauges("late_after_seconds", "A batch that takes longer to this receiver is late", limits);
+        self.0.register(
+            "delay_seconds",
+            "Batches' delays from the source, as far as the wall clocks agree",
+            Histograms(delays),
+        );
     }
 
     /// These come from the topology, so they stay when a node's own series go.

@@ -72,6 +72,8 @@ fn a_monitor_alone_shows_everything_that_the_alert_rules_read() {
         "suspected",
         "unverifiable",
         "bad_link",
+        "consumer_slow",
+        "stalled",
         "errors_explained",
         "last_alarm_timestamp_seconds",
     ];

@@ -90,7 +90,7 @@ impl MeshLane {
         let (message, rest) = take_decoded(bytes).unzip();
         let account = match message {
             Some(Message::Progress { .. }) => Account::Progress,
-            Some(Message::Report(_) | Message::Call(_)) => Account::Reports,
+            Some(Message::Report(_) | Message::Call(_) | Message::Question(_)) => Account::Reports,
             _ => Account::Other,
         };
         if !self.budget(link, account).take(out.io.now, work(bytes.len())) {
@@ -133,6 +133,11 @@ impl MeshLane {
             Message::Overloaded(true) => _ = self.overload.uplinks.insert(link),
             Message::Overloaded(false) => _ = self.overload.uplinks.remove(&link),
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
+            Message::Question(signed) => {
+                if self.questions.offer(&self.me, link, signed, &mut out.io).ok()? {
+                    self.teller.hurry(out.io.now);
+                }
+            }
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
                 if let Some(proof) = self.docket.message(relay, topology) {
                     out.io.send_at(

@@ -9,8 +9,9 @@ use super::{
     board::Board,
     missed,
     progress::{ALARM_SHOWN, PERIOD, Progress, TOPOLOGY_HASH, alarm_counter, is_word, unheard_after},
+    readings::Readings,
 };
-use crate::status::{Log, NodeStatus};
+use crate::status::{Consumer, Log, NodeStatus};
 
 /// How long a receiver that missed batches is shown so. That outlasts an outage of the monitor or its scraper.
 const GAP_SHOWN: Duration = Duration::from_secs(3600);
@@ -20,6 +21,7 @@ const MOST_KIND_BYTES: usize = 32;
 
 pub struct Heard {
     pub progress: Verified<Progress>,
+    pub readings: Readings,
     /// An earlier word from the same run, to take rates from.
     before: Option<Verified<Progress>>,
     at: Time,
@@ -28,7 +30,7 @@ pub struct Heard {
 }
 
 impl Heard {
-    pub fn new(progress: Verified<Progress>, mut last: Option<Self>, at: Time) -> Self {
+    pub fn new(mesh: &Mesh, progress: Verified<Progress>, mut last: Option<Self>, at: Time) -> Self {
         let at = last.as_ref().map_or(at, |last| last.at.max(at));
         let mut alarms = last.as_mut().map(|last| std::mem::take(&mut last.alarms)).unwrap_or_default();
         alarms.retain(|_, until| at < *until);
@@ -46,7 +48,8 @@ impl Heard {
             let is_close = progress.clock.since(last.progress.clock) < PERIOD / 2;
             if is_close { last.before } else { Some(last.progress) }
         });
-        Self { progress, before, at, alarms }
+        let readings = Readings::read(&progress.more.readings, mesh, progress.node);
+        Self { progress, readings, before, at, alarms }
     }
 
     pub fn is_current(&self, mesh: &Mesh, now: Time) -> bool {
@@ -91,6 +94,8 @@ pub fn node_status(mesh: &Mesh, board: &Board, node: NodeId, heard: Option<&Hear
     let said = heard.into_iter().flat_map(|heard| heard.progress.streams.iter().copied());
     let streams = owed.map(|&id| (id, unmentioned)).chain(said);
     let alarms = heard.into_iter().flat_map(|heard| &heard.alarms);
+    let readings = heard.filter(|heard| heard.is_current(mesh, now)).map(|heard| &heard.readings);
+    let slow = readings.into_iter().flat_map(|it| &it.consumers).filter(|(_, consumer)| consumer.slow);
     NodeStatus {
         name: mesh.node_name(node),
         role,
@@ -106,6 +111,11 @@ pub fn node_status(mesh: &Mesh, board: &Board, node: NodeId, heard: Option<&Hear
         log: heard
             .filter(|_| matches!(role, Role::Source | Role::Keeper))
             .and_then(|heard| Some(Log::new(heard.progress.more.0.log.as_ref()?, mesh))),
+        stalled: readings.and_then(|it| it.stalled).map(|permille| f32::from(permille.min(1000)) / 1e3),
+        consumers: slow
+            .map(|(id, lag)| Consumer { stream: mesh.stream_name(*id), lag: lag.clone() })
+            .collect(),
+        delays: BTreeMap::new(),
         counters,
         rates,
     }

@@ -5,7 +5,7 @@ use rankcast_plan::Plan;
 use rankcast_topology::{Delta, Hash, NodeId, PublicKey, Signature, Signed, Topology};
 use serde::{Deserialize, Serialize};
 
-use super::{calls::Call, progress::Progress, report::Report};
+use super::{calls::Call, progress::Progress, questions::Question, report::Report};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -48,4 +48,6 @@ pub enum Message {
     Rival(Signed<Topology>),
     /// To a receiver: whether the sender is short of processor time.
     Overloaded(bool),
+    /// From format 7: a monitor's question, which floods.
+    Question(Signed<Question>),
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{Mesh, NodeId, Rejected, Role, Signed, Verified};
+use rankcast_topology::{End, LinkId, Mesh, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{Event, Identity, LinkFault, Outbox, Time};
 
 use super::{
@@ -18,10 +18,11 @@ use super::{
     heard::{Heard, node_status},
     logged::Logged,
     progress::Progress,
+    readings::Readings,
     record::Recorder,
     suspicions::Suspicions,
 };
-use crate::status::{BadLink, Named, Status, Suspected, writers};
+use crate::status::{BadLink, Named, NodeStatus, Status, Suspected, writers};
 
 /// How long a relay stays listed as unverifiable.
 const DOUBT: Duration = Duration::from_secs(60);
@@ -77,18 +78,52 @@ impl Overview {
         }
         self.recorder.offer(mesh, &progress, out);
         let at = calls.said_by(me, &progress, out.now);
-        self.keep(progress, at);
+        self.keep(mesh, progress, at);
         Ok(())
     }
 
-    pub fn keep(&mut self, progress: Verified<Progress>, at: Time) {
+    pub fn keep(&mut self, mesh: &Mesh, progress: Verified<Progress>, at: Time) {
         self.entries.add(progress.node, &progress.sightings, at);
         let last = self.heard.remove(&progress.node);
-        self.heard.insert(progress.node, Heard::new(progress, last, at));
+        self.heard.insert(progress.node, Heard::new(mesh, progress, last, at));
     }
 
     pub fn hears(&self, mesh: &Mesh, node: NodeId, now: Time) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.is_current(mesh, now))
+    }
+
+    /// What a node has last told of its measurements, if it is heard.
+    pub fn readings(&self, mesh: &Mesh, node: NodeId, now: Time) -> Option<&Readings> {
+        self.heard.get(&node).filter(|heard| heard.is_current(mesh, now)).map(|heard| &heard.readings)
+    }
+
+    /// The directions that have a fault.
+    pub fn faulty(&self) -> impl Iterator<Item = Direction> {
+        self.faults.iter().map(|&(direction, _)| direction)
+    }
+
+    /// A link's faults, each with the end that it is towards.
+    pub fn faults_of(&self, link: LinkId) -> impl Iterator<Item = (NodeId, LinkFault)> + Clone {
+        let from = self.faults.range(((link, NodeId(0)), LinkFault::Down)..);
+        from.take_while(move |((other, _), _)| *other == link).map(|&((_, to), fault)| (to, fault))
+    }
+
+    pub fn node_status(&self, mesh: &Mesh, board: &Board, node: NodeId, now: Time) -> NodeStatus {
+        node_status(mesh, board, node, self.heard.get(&node), now)
+    }
+
+    /// The faults that nodes' gauges have found. An end that is short of time drops datagrams, which says nothing of the line.
+    fn gauged<'a>(&'a self, mesh: &'a Mesh, now: Time) -> impl Iterator<Item = (Direction, LinkFault)> + 'a {
+        let telling = self
+            .heard
+            .iter()
+            .filter(move |(_, it)| !it.readings.links.is_empty() && it.is_current(mesh, now));
+        let is_short =
+            move |end: &End| self.readings(mesh, end.node, now).is_some_and(|it| it.stalled.is_some());
+        let faults = telling.flat_map(|(&node, heard)| heard.readings.faults(mesh, node));
+        faults.filter(move |((link, _), fault)| {
+            *fault == LinkFault::Slow || !mesh.links[link].ends.iter().any(is_short)
+        })
     }
 
     /// Remembers a relay that a receiver could not verify.
@@ -124,7 +159,7 @@ impl Overview {
             .flat_map(|(direction, finding)| finding.faults().map(move |fault| (direction, fault)));
         let withheld =
             withholding.into_iter().map(|(direction, _)| (direction, board.kind_of_charge(mesh, direction)));
-        let faults: BTreeSet<_> = found.chain(withheld).collect();
+        let faults: BTreeSet<_> = found.chain(withheld).chain(self.gauged(mesh, out.now)).collect();
         let known = std::mem::take(&mut self.faults);
         self.unlogged.retain(|fault| faults.contains(fault));
         self.unlogged.extend(faults.difference(&known));
@@ -146,13 +181,26 @@ impl Overview {
         let mesh = &me.mesh;
         let losses: BTreeMap<_, _> =
             board.findings(mesh).filter_map(|(direction, f)| Some((direction, f.loss?))).collect();
-        let bad_link = |&(direction, kind)| BadLink {
-            loss: losses.get(&direction).map(|loss| f32::from(loss.permille) / 1000.0),
-            ..bad_link(mesh, direction, kind)
+        let bad_link = |&(direction @ (link, to), kind)| {
+            let reading = |end| self.readings(mesh, end, now)?.links.get(&link);
+            let (hearer, sender) = (reading(to), mesh.neighbour(to, link).and_then(|far| reading(far.node)));
+            let gauged = hearer.filter(|it| it.is_lossy).map(|it| it.loss_permille);
+            let narrow = sender.and_then(|it| it.outward_rate).or(hearer.and_then(|it| it.inward_rate));
+            BadLink {
+                loss: losses
+                    .get(&direction)
+                    .map(|loss| loss.permille)
+                    .or(gauged)
+                    .map(|it| f32::from(it) / 1000.0),
+                delay_ms: hearer.filter(|_| kind == LinkFault::Slow).map(|it| it.round_trip_us as f64 / 2e3),
+                capacity_mbit: narrow
+                    .filter(|_| kind == LinkFault::Narrow)
+                    .map(|bytes| bytes as f64 * 8.0 / 1e6),
+                ..bad_link(mesh, direction, kind)
+            }
         };
         let nodes = mesh.nodes.keys().filter(|&&node| everyone || node == me.node);
-        let nodes =
-            Vec::from_iter(nodes.map(|&node| node_status(mesh, board, node, self.heard.get(&node), now)));
+        let nodes = Vec::from_iter(nodes.map(|&node| self.node_status(mesh, board, node, now)));
         let suspected = Vec::from_iter(self.suspicions.all(mesh).map(|it| suspected(mesh, it)));
         let named = self.named(mesh, docket, &suspected);
         let liars = named.iter().filter_map(|named| mesh.node_named(&named.relay)).collect();
@@ -208,5 +256,12 @@ fn suspected(mesh: &Mesh, direction: Direction) -> Suspected {
 
 fn bad_link(mesh: &Mesh, (link, node): Direction, kind: LinkFault) -> BadLink {
     let sender = mesh.neighbour(node, link).map(|sender| mesh.node_name(sender.node)).unwrap_or_default();
-    BadLink { link: mesh.link_name(link), ends: [sender, mesh.node_name(node)], kind, loss: None }
+    BadLink {
+        link: mesh.link_name(link),
+        ends: [sender, mesh.node_name(node)],
+        kind,
+        loss: None,
+        delay_ms: None,
+        capacity_mbit: None,
+    }
 }

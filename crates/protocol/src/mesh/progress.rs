@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use rankcast_evidence::Sighting;
 use rankcast_topology::{
     DeploymentId, Format, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Tail, Verified,
@@ -12,7 +13,7 @@ use rankcast_wire::{
 pub use rankcast_wire::{State, StreamStatus};
 use serde::{Deserialize, Serialize};
 
-use super::{allowance::kind, missed::Missed, store};
+use super::{allowance::kind, missed::Missed, readings::Readings, store};
 
 pub const RUN_FILE: &str = "run-number";
 /// It travels among the counters, where a monitor of any release passes it on.
@@ -66,6 +67,9 @@ pub struct Progress {
 pub struct More {
     /// From a source or a keeper, who keeps and writes its log.
     pub log: Option<LogStatus>,
+    /// From format 7: its encoded [`Readings`], if it has any.
+    #[serde(skip_serializing_if = "Bytes::is_empty")]
+    pub readings: Bytes,
 }
 
 impl Signable for Progress {
@@ -151,6 +155,8 @@ pub struct Teller {
     last_event: u64,
     /// With how often each has yet to go out.
     sightings: Vec<(Sighting, u8)>,
+    /// How many more words are to follow soon, as a fault has begun or ended.
+    repeats: u8,
     due: Time,
 }
 
@@ -217,6 +223,11 @@ impl Teller {
         self.hurry(now);
     }
 
+    /// A fault has begun or ended. That hurries nothing, as the mesh may be short of time or room just then.
+    pub fn fault(&mut self, now: Time) {
+        (self.repeats, self.due) = (REPEATS, self.due.min(now + PERIOD));
+    }
+
     pub fn hurry(&mut self, now: Time) {
         self.due = self.due.min(now + PROMPT);
     }
@@ -230,12 +241,17 @@ impl Teller {
         &mut self,
         me: &Identity,
         news: impl Iterator<Item = (String, u64)>,
+        readings: impl FnOnce() -> Readings,
         out: &mut Outbox,
     ) -> Option<Verified<Progress>> {
         if out.now < self.due {
             return None;
         }
+        let readings = readings();
+        self.repeats = self.repeats.saturating_sub(1);
         let has_news = self.told < FIRST_WORDS
+            || self.repeats > 0
+            || readings.streams.is_some()
             || !self.sightings.is_empty()
             || self.events.iter().any(|event| event.repeats > 0);
         let mut wait = if has_news { PERIOD } else { period_of(&me.mesh, me.node) };
@@ -277,7 +293,10 @@ impl Teller {
             streams: self.streams.iter().map(|(&stream, &said)| (stream, believed(said))).collect(),
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
-            more: Tail(More { log: self.log.clone() }),
+            more: Tail(More {
+                log: self.log.clone(),
+                readings: if readings == Readings::default() { Bytes::new() } else { encode(&readings) },
+            }),
         };
         Some(Verified::sign(progress, &me.key))
     }

@@ -298,7 +298,7 @@ fn a_mesh_of_twice_the_size_sends_its_monitors_no_more_words_and_its_news_as_soo
         let mut gap = Duration::ZERO;
         for _ in 0..10 {
             out.now = teller.deadline();
-            teller.tell(&me, std::iter::empty(), &mut out).unwrap();
+            teller.tell(&me, std::iter::empty(), Default::default, &mut out).unwrap();
             gap = teller.deadline().since(out.now);
         }
         assert!(matches!((mesh.nodes.len() as f64 / gap.as_secs_f64()) as u64, 590..=600), "{gap:?}");

@@ -8,7 +8,7 @@ use rankcast_wire::{BEAT, Lane, Phase, Time, charter::LogStatus};
 
 use crate::{
     Note, Output,
-    mesh::progress,
+    mesh::{Deliveries, progress},
     status::{State, StreamStatus},
 };
 
@@ -23,6 +23,7 @@ pub struct Bulletin {
     /// With when to say it again, which shows that the lane still runs and makes up for a dropped note.
     standing: Option<(StreamStatus, Time)>,
     tallies: Tallies,
+    deliveries_due: Time,
     /// When a backlog may be told of again.
     backlog_due: Time,
     /// With when to say it again.
@@ -40,6 +41,7 @@ impl Bulletin {
             owed: false,
             standing: None,
             tallies: Tallies::default(),
+            deliveries_due: Time(0),
             backlog_due: Time(0),
             log: None,
             log_due: Time(0),
@@ -70,6 +72,15 @@ impl Bulletin {
         }
         if out.notes.len() > before {
             self.due = out.io.now + PERIOD;
+        }
+    }
+
+    /// Adds a receiver's deliveries to a bulletin that has just been posted, about once a second.
+    pub fn post_deliveries(&mut self, deliveries: impl FnOnce() -> Deliveries, out: &mut Output) {
+        let now = out.io.now;
+        if self.due == now + PERIOD && self.deliveries_due <= now {
+            self.deliveries_due = now + progress::PERIOD / 2;
+            out.notes.push((Lane::Mesh, Note::Deliveries(self.stream, Box::new(deliveries()))));
         }
     }
 

@@ -13,6 +13,7 @@ pub mod plans;
 mod receiver;
 mod relay;
 mod source;
+pub mod timing;
 mod way_back;
 
 pub use badge_sets::WithBadgeSets;

@@ -27,6 +27,7 @@ mod topology;
 mod trace;
 mod up;
 mod verify;
+mod why;
 
 use std::process::ExitCode;
 
@@ -57,6 +58,8 @@ pub enum Command {
     Consumers(consumers::Args),
     /// Show named relays, bad links and each receiver's lag, as a monitor sees them
     Status(status::Args),
+    /// Show a substation's routes and consumers, and say why it is late
+    Why(why::Args),
     /// Show who published a batch, and when each receiver had it, as a monitor has recorded
     Trace(trace::Args),
     /// Export a monitor's batch history, as CSV or JSON
@@ -121,6 +124,7 @@ impl Command {
             Self::Gateway(args) => gateway::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,
             Self::Status(args) => status::run(args)?,
+            Self::Why(args) => why::run(args)?,
             Self::Trace(args) => trace::run(args)?,
             Self::Audit(args) => audit::run(args)?,
             Self::Takeover(args) => takeover::run(args)?,

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use anstream::println;
 use anyhow::Result;
 use rankcast_protocol::status::{NodeStatus, State, Status, Suspected};
+use rankcast_protocol::why::{percent, rate, time};
 use rankcast_topology::Role;
 
 use crate::{block_on, connect::NodeArgs};
@@ -100,7 +101,9 @@ fn refusing(status: &Status) -> Vec<String> {
 fn bad_links(status: &Status) -> Vec<String> {
     let lines = status.bad_links.iter().map(|bad| {
         let loss = bad.loss.map(|loss| format!(", losing up to {:.1}%", 100.0 * loss)).unwrap_or_default();
-        format!("{}, from {} to {}: {}{loss}", bad.link, bad.ends[0], bad.ends[1], bad.kind)
+        let delay = bad.delay_ms.map(|ms| format!(", taking {}", time(ms))).unwrap_or_default();
+        let narrow = bad.capacity_mbit.map(|mbit| format!(", carrying {}", rate(mbit))).unwrap_or_default();
+        format!("{}, from {} to {}: {}{delay}{narrow}{loss}", bad.link, bad.ends[0], bad.ends[1], bad.kind)
     });
     lines.collect()
 }
@@ -111,6 +114,10 @@ fn troubled(status: &Status) -> Vec<String> {
         Some(ago) if node.unheard => Some(format!("not heard for {} s", ago / 1000)),
         _ if node.gap => node.loss(),
         _ if node.version != Some(status.version) => Some(format!("on topology version {}", node.version?)),
+        _ if node.stalled.is_some() => Some(format!(
+            "short of processor time: its work waits {} of the time",
+            percent(node.stalled?.into())
+        )),
         _ if node.log.as_ref().is_some_and(|log| log.unreadable.is_some()) => {
             Some(format!("cannot read {}", node.log.as_ref()?.unreadable.as_ref()?))
         }

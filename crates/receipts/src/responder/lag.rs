@@ -11,8 +11,9 @@ use std::{
 };
 
 use rankcast_wire::{BEAT, Extent, Seq, Time, api::Waiting};
+use serde::{Deserialize, Serialize};
 
-use super::{readers::Readers, received::Received};
+use super::{readers::Readers, received::Received, timeline::Timeline};
 
 /// A batch is overdue so long after the receiver has learned of it. That is one period of its reports to monitors.
 const OVERDUE: Duration = Duration::from_secs(2);
@@ -34,8 +35,26 @@ pub struct Lag {
     pub is_behind: bool,
 }
 
+/// How far one consumer is behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerLag {
+    /// Its name. The slowest subscriber that has none is listed too, while it is behind every consumer that reads here.
+    pub name: Option<String>,
+    /// How many batches it has yet to get through.
+    pub lag: u64,
+    /// How long ago the receiver learned of the oldest of them.
+    pub age_ms: u64,
+    /// Whether it has stopped reading at this receiver.
+    pub absent: bool,
+    /// Whether an overdue batch waits for it, and not for the mesh.
+    pub slow: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Gauge {
+    timeline: Timeline,
+    /// For each of `unacknowledged`: the first batch that it owed when it was last looked at, and since when.
+    owed: BTreeMap<String, (Seq, Time)>,
     /// Where the log has lately ended, each with when that was seen first.
     ends: VecDeque<(Seq, Time)>,
     /// The latest of those that is overdue.
@@ -54,6 +73,12 @@ struct Absent {
     since: Option<Time>,
 }
 
+/// The numbers from `from` to `end` that are batches.
+fn real(log: &Extent, from: Seq, end: Seq) -> u64 {
+    let void = log.voids.iter().map(|void| void.end.min(end).saturating_sub(void.start.max(from)));
+    end.saturating_sub(from).saturating_sub(void.sum())
+}
+
 impl Absent {
     /// Returns the first batch that waits for it, and whether operators should hear of that once it is overdue.
     fn look(&mut self, log: &Extent, own_from: impl Fn(Seq) -> Seq, now: Time) -> Option<(Seq, bool)> {
@@ -61,9 +86,13 @@ impl Absent {
         let next = own_from(if self.is_elsewhere { self.next.max(log.oldest) } else { self.next });
         self.next = next;
         self.since.take_if(|_| next >= log.next);
+        (next < log.next).then(|| self.since.get_or_insert(now))?;
+        Some((next, self.is_missed(now)))
+    }
+
+    fn is_missed(&self, now: Time) -> bool {
         let patience = if self.is_elsewhere { TO_HEAR } else { Duration::ZERO };
-        let waited = (next < log.next).then(|| now.since(*self.since.get_or_insert(now)))?;
-        Some((next, (patience..TO_RETIRE).contains(&waited)))
+        self.since.is_some_and(|since| (patience..TO_RETIRE).contains(&now.since(since)))
     }
 }
 
@@ -99,12 +128,10 @@ impl Gauge {
             .map_or(self.overdue.0 != log.next, |&(end, seen)| end != log.next && now >= seen + BEAT)
         {
             self.ends.push_back((log.next, now));
+            self.timeline.push(log.next, now);
         }
         let (due, seen) = self.overdue;
-        let real = |from: Seq, end: Seq| {
-            let void = log.voids.iter().map(|void| void.end.min(end).saturating_sub(void.start.max(from)));
-            end.saturating_sub(from).saturating_sub(void.sum())
-        };
+        let real = |from, end| real(log, from, end);
         let from = |next| Lag { batches: real(next, log.next), is_behind: real(next, due.min(log.next)) > 0 };
         let mut lag = match readers.hindmost().into_iter().chain(self.unacknowledged.values().copied()).min()
         {
@@ -125,6 +152,41 @@ impl Gauge {
             lag.is_behind |= its.is_behind && is_missed;
         }
         lag
+    }
+
+    /// Lists the consumers that owe something, and those others that it is told the `names` of.
+    pub fn consumers<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a String>,
+        (readers, received): (&Readers, &Received),
+        log: &Extent,
+        now: Time,
+    ) -> Vec<ConsumerLag> {
+        self.owed.retain(|name, (first, _)| self.unacknowledged.get(name) == Some(first));
+        for (name, &first) in &self.unacknowledged {
+            self.owed.entry(name.clone()).or_insert((first, now));
+        }
+        let due = self.overdue.0.min(log.next);
+        let at = |name: Option<&String>, next: Seq| ConsumerLag {
+            name: name.cloned(),
+            lag: real(log, next, log.next),
+            age_ms: self.timeline.learned(next).map_or(0, |at| now.since(at).as_millis() as u64),
+            absent: false,
+            slow: real(log, next, due) > 0 && received.first_missing(next, log) >= due,
+        };
+        let mut all = BTreeMap::from_iter(names.map(|name| (Some(name), at(Some(name), log.next))));
+        for (name, &(first, since)) in &self.owed {
+            // One that sits on a batch is slow, however late the next ones are.
+            let lag = at(Some(name), first);
+            all.insert(Some(name), ConsumerLag { slow: lag.slow || now.since(since) >= OVERDUE, ..lag });
+        }
+        for (name, absent) in &self.absent {
+            let slow = absent.is_missed(now) && real(log, absent.next, due) > 0;
+            all.insert(Some(name), ConsumerLag { absent: true, slow, ..at(Some(name), absent.next) });
+        }
+        let is_last = |&next: &Seq| next < due && self.unacknowledged.values().all(|&first| next < first);
+        all.extend(readers.hindmost().filter(is_last).map(|next| (None, at(None, next))));
+        all.into_values().collect()
     }
 }
 

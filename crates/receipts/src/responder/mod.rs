@@ -7,6 +7,7 @@ mod received;
 mod replies;
 mod retry;
 mod session;
+mod timeline;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use lag::Gauge;
-pub use lag::Lag;
+pub use lag::{ConsumerLag, Lag};
 use rangemap::RangeSet;
 use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
@@ -138,6 +139,11 @@ impl Responder {
     /// gives the first number from a given one on that may be a batch for this receiver.
     pub fn lag(&mut self, log: &Extent, end_at_start: Seq, own_from: impl Fn(Seq) -> Seq, now: Time) -> Lag {
         self.gauge.read((&self.readers, &self.received), log, end_at_start, own_from, now)
+    }
+
+    /// How far each consumer is behind the `log`, as of the last [`Responder::lag`].
+    pub fn consumers(&mut self, log: &Extent, now: Time) -> Vec<ConsumerLag> {
+        self.gauge.consumers(self.taken.keys(), (&self.readers, &self.received), log, now)
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.

@@ -30,6 +30,15 @@ fn logged(rig: &Rig) -> BTreeSet<String> {
     faults.collect()
 }
 
+/// The same, without what may truly be measured of the trunk as well.
+fn logged_beside(rig: &Rig, measured: &[&str]) -> Vec<String> {
+    logged(rig).into_iter().filter(|fault| !measured.contains(&&fault[..])).collect()
+}
+
+/// A queue, or jitter, lengthens the round trip that both ends measure.
+const SLOW: [&str; 2] = ["a>b: slow", "b>a: slow"];
+const OVERFILLED: [&str; 3] = ["a>b: narrow", SLOW[0], SLOW[1]];
+
 /// Four seconds after the monitor has started, with so many bits a second left on the trunk.
 fn overfilled(capacity: u64) -> Rig {
     let mut rig = Rig::new(&trunk());
@@ -50,7 +59,7 @@ fn a_link_that_its_feed_overfills_is_only_lossy_and_hides_nobody_from_a_monitor_
             rig.load(1000);
             assert_eq!(unheard(&mut rig), [""; 0], "at {capacity}");
         }
-        assert_eq!(Vec::from_iter(logged(&rig)), ["a>b: lossy"], "at {capacity}");
+        assert_eq!(logged_beside(&rig, &OVERFILLED), ["a>b: lossy"], "at {capacity}");
     }
 }
 
@@ -63,7 +72,9 @@ fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit
         let hidden = unheard(&mut rig);
         rig.load(24_000);
         // The monitor's own link really was down, while the monitor was dead.
-        let is_right = logged(&rig).iter().all(|fault| ["a>b: lossy", "m>a: down"].contains(&&fault[..]));
+        let is_right = logged_beside(&rig, &OVERFILLED)
+            .iter()
+            .all(|fault| ["a>b: lossy", "m>a: down"].contains(&&fault[..]));
         assert!(hidden.is_empty() && is_right, "at {capacity}: {hidden:?} {:?}", logged(&rig));
     }
 }
@@ -126,7 +137,8 @@ fn a_link_that_loses_much_is_not_called_withholding() {
         rig.load(2000);
         rig.set("a", "b", Conditions { loss: 0.45, jitter, ..Conditions::default() });
         rig.load(15_000);
-        assert_eq!(Vec::from_iter(logged(&rig)), ["a>b: lossy"], "with a jitter of {jitter:?}");
+        let measured = if jitter.is_zero() { &[][..] } else { &SLOW };
+        assert_eq!(logged_beside(&rig, measured), ["a>b: lossy"], "with a jitter of {jitter:?}");
     }
 }
 

@@ -44,6 +44,7 @@ mod tamper;
 mod trunks;
 mod unread;
 mod ways_in;
+mod why;
 mod withholding;
 mod workers;
 

@@ -198,7 +198,7 @@ impl Rig {
         delays.map(|(delivered, &offered)| delivered.since(offered)).max().unwrap()
     }
 
-    fn ask(&mut self, node: &str, request: Request) -> Answer {
+    pub fn ask(&mut self, node: &str, request: Request) -> Answer {
         self.world.request(self.id(node), Lane::Mesh, request);
         self.wait(2);
         self.answer.take().unwrap()
