@@ -44,6 +44,8 @@ pub struct Terms {
     pub to_receiver: bool,
     /// Whether its bytes are paid for.
     pub metered: bool,
+    /// Whether one end is a receiver that takes only what is addressed to it.
+    pub addressed_only: bool,
     /// Whether pulses may say what the neighbour needs to measure its rate, as they do from format 7.
     pub measures: bool,
     /// The declared round trip.
@@ -92,6 +94,7 @@ impl Terms {
             dials: is_stand_in(near.address) || !is_stand_in(far.address) && node < far.node,
             measures: topology.format >= Format::Seven,
             metered: topology.is_metered(id),
+            addressed_only: [near, far].iter().any(|end| topology.addressed_only(end.node).is_some()),
             at_source: topology.nodes.get(&node).is_some_and(|node| node.role == Role::Source),
             carries_log: [near, far].into_iter().all(|end| {
                 topology

@@ -104,6 +104,7 @@ impl Plan {
                 == Terms {
                     former_ids: terms.former_ids.clone(),
                     sparse: terms.sparse,
+                    addressed_only: terms.addressed_only,
                     measures: terms.measures,
                     ..open.clone()
                 }
