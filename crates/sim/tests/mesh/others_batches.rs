@@ -141,18 +141,19 @@ fn so_do_full_ones() {
 #[test]
 fn after_a_long_absence_it_fetches_just_its_own_even_if_two_keepers_have_restarted() {
     for spared in ["s-k1", "s-k2", "s-k3"] {
-        let mut grid = Grid::new(2000, 20);
+        let mut grid = Grid::new(2000, 2000);
         grid.world.kill(grid.id("x"));
         // Its own are close enough together for the address index to forget what lies between them.
         let own = [0; 60].map(|_| {
             let seq = grid.offer("x".into(), 20);
-            for _ in 0..2 {
-                (0..100).for_each(|nth| _ = grid.offer(format!("y{}", (grid.requests * 7 + nth) % 900), 20));
-                grid.wait(Duration::from_millis(50));
-            }
+            (0..19).for_each(|nth| _ = grid.offer(format!("y{nth}"), 20));
+            grid.wait(Duration::from_millis(10));
             seq
         });
+        grid.load(5);
         grid.wait(Duration::from_secs(45));
+        // Later segments' checkpoints no longer list those batches.
+        grid.load(3);
         for keeper in ["s-k1", "s-k2", "s-k3"].into_iter().filter(|&name| name != spared) {
             grid.world.kill(grid.id(keeper));
             grid.world.start(grid.id(keeper));
