@@ -38,6 +38,8 @@ The design had heartbeats' counts tell each link what it owed. But their windows
 
 Only signed batches that are the receiver's own count, and each once. Otherwise a liar could push others' batches, or old ones, and have the honest link charged.
 
+**A wrong charge.** I then ran ten kinds of liar above a relay that has such a child. With errors beyond t, the honest relay could not decode, pushed nothing, and was reported as withholding. A relay that mixes passes such packets on, so it had never needed an excuse. What a stage owes as copies and cannot decode now counts as not emitted, so the relay pleads starvation and the blame moves up. A liar that spoils only one child's batches, in a stream that is mostly others', leaves the relay without that plea.
+
 **The limit:** a sole uplink that withholds repairs too is not charged, as nothing turns up. The receiver shows as `behind`, and no plan could go round that link anyway.
 
 ## The plan

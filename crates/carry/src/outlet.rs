@@ -40,6 +40,8 @@ pub struct Emitted {
     pub ahead: Option<Ahead>,
     /// The generations that it has decoded, if any child takes copies.
     pub copy: Option<PlainCopy>,
+    /// Those that it had to decode for such a child, and could not.
+    pub uncopied: Generations,
 }
 
 impl Emitted {

@@ -16,6 +16,7 @@ use rankcast_wire::{Counter, Event, Flight, FlightHeader, Help, Identity, Job, O
 use crate::{
     feed::{Word, supplied_children},
     format::{Serials, Sheet},
+    generations::Generations,
     outlet::{Emitted, Outlet},
     route::Route,
 };
@@ -214,5 +215,12 @@ fn encode(terms: &Terms, payloads: &[Bytes], (serial, width): (u32, u8), key: &S
         })
     };
     let sheets = (0..).zip(payloads).map(sheet).collect::<Option<_>>()?;
-    Some(Emitted { serial, emission: emitter.sign()?, sheets, ahead: None, copy: None })
+    Some(Emitted {
+        serial,
+        emission: emitter.sign()?,
+        sheets,
+        ahead: None,
+        copy: None,
+        uncopied: Generations::NONE,
+    })
 }

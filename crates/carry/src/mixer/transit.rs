@@ -352,6 +352,10 @@ impl Transit {
             whole.push(generation);
             note(batch, rank, pool.is_copied);
         }
+        let is_owed =
+            |&at: &u8| self.pools[stage][usize::from(at)].as_ref().is_some_and(|pool| pool.is_copied);
+        let copied = Generations::from_iter(copies.iter().map(|batch| batch.index() as u8));
+        let uncopied = (generations & !copied).iter().filter(is_owed).collect();
         if !copies.is_empty() && !plan.addressed.is_empty() {
             outlet.pusher.push((&self.terms, plan.id, key), &plan.addressed, &copies, down, out);
         }
@@ -365,7 +369,7 @@ impl Transit {
         let next = || outlet.serials.next(self.route.plan.plan.turn.place, stage);
         let serial = ahead.as_ref().map_or_else(next, |ahead| ahead.serial);
         let sheets = drafts.iter_mut().map(|(generation, draft)| draft.number(serial, *generation)).collect();
-        Some((Emitted { serial, emission, sheets, ahead, copy }, whole.into_iter().collect()))
+        Some((Emitted { serial, emission, sheets, ahead, copy, uncopied }, whole.into_iter().collect()))
     }
 
     /// Counts an emission.
@@ -376,7 +380,9 @@ impl Transit {
         self.handled |= emitted.generations();
         for sheet in &emitted.sheets {
             let Some(pool) = &self.pools[stage][usize::from(sheet.generation)] else { continue };
-            let batches = header.batches_in((Generations::one(sheet.generation) & !self.tallied).iter());
+            // A child that takes copies has got nothing of what could not be decoded. This relay is then starved, and not at fault.
+            let untallied = Generations::one(sheet.generation) & !self.tallied & !emitted.uncopied;
+            let batches = header.batches_in(untallied.iter());
             relay.tallies.emitted += batches;
             let enough = pool.is_ready() || decoded.has(sheet.generation);
             relay.tallies.enough += batches * u64::from(enough);

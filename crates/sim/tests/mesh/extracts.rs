@@ -1,8 +1,11 @@
 //! What the parents of an `addressed_only` receiver send it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use rankcast_lab::scenario::LieKind;
+use rankcast_lab::{
+    liar,
+    scenario::{Liar, LieKind},
+};
 use rankcast_plan::report::Report;
 use rankcast_topology::{Format, Role, Sample, StreamId, draft::Capacity};
 use rankcast_wire::{
@@ -11,7 +14,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    rig::{Rig, payload},
+    rig::{Always, Rig, payload},
     tamper::{lying, named, rig_with, suspected},
 };
 
@@ -164,4 +167,16 @@ fn what_it_has_missed_comes_without_the_rest_of_its_bundles() {
     center.drain();
     assert!(kbit < 20 * 8 * 2, "20 commands took {kbit} kbit");
     assert_eq!(center.charged(), [""; 0]);
+}
+
+#[test]
+fn a_relay_that_cannot_decode_what_a_liar_sends_it_is_not_charged_for_that() {
+    let sample = grid(&["low", "r2"], (1000, 100)).link("r1", "low");
+    let mut center = Center::new(rig_with(&sample, &["r1"], |honest, me, lane| {
+        liar::wrap(honest, me, lane, 1, &[(Liar::errors("r1".into(), 8), Arc::new(Always))])
+    }));
+    center.rig.world.kill(center.rig.id("y"));
+    center.load(8, (1, 20));
+    center.drain();
+    assert!(!center.charged().contains(&"low>x".into()), "{:?}", center.charged());
 }
