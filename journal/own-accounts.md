@@ -27,6 +27,8 @@ If the numbers that are left in a run are as many as the own batches that it lac
 - **A position that could not reach a void.** It stops only at known histories, and the next batch usually gives one. But no batch comes at the start of a void, or where the keepers have lost one. A substation that was off while the log restarted then stood still until the old numbers expired, and missed 17 to 42 commands on each of three seeds.
   Sweeps with random faults had not shown it. I found it by listing every way in which a run of others' batches can end. Such a position now goes on with no history, as after any gap. `scenarios/addressed-away-while-the-log-restarts.toml` is the test.
 - **A receiver with no subscriber asked nothing.** After a cut or a failover, its `lag` then counted others' batches until they expired. It now asks, and still fetches nothing.
+- **Forgetting cost more than a question.** A check of real clients found a substation that caught up after a cut, stood still for 3 to 6 s at a time, and so lost four commands to expiry. Past 4,096 runs the accounts drop the lower half, with the history that each own batch follows. A denial brings the marks back, but not those histories, and a batch that the store already holds is never seen again. So the position could not step up to it.
+  It now reads that history from the held batch. The test is `others_batches::it_goes_through_more_held_batches_than_its_accounts_remember`, in which only the first command came before.
 - **Proof of a fork was thrown away.** A second reader (a model) saw that if a writer's memory is put back, two histories have one branch. The accounts noticed, forgot, and began again, and a position then passed by its branch. They now end every subscription from that number on.
 - **A command that was left out in mid-stream took 418 ms.** An ordinary receiver sees the next flight, and this one needs a heartbeat. At 10 flights a second the writer was neither busy nor idle, and beat once a second. It now beats after each flight for such a receiver, up to ten times a second.
 - **A backlog never grew urgent.** I ran 218 existing tests with every receiver made `addressed_only`. One showed a returning subscriber that lost 815 batches behind a full trunk, as its holes stayed in the class that gives way to the feed. They now rise as they near expiry, like any other receiver's.

@@ -167,3 +167,22 @@ fn after_a_long_absence_it_fetches_just_its_own_even_if_two_keepers_have_restart
         assert_eq!(fetched, 60, "{spared}");
     }
 }
+
+#[test]
+fn it_goes_through_more_held_batches_than_its_accounts_remember() {
+    let mut grid = Grid::new(200, 20);
+    let (x, from) = (grid.id("x"), Start::At(1));
+    grid.world.request(x, STREAM, Request::Unsubscribe { ticket: 0 });
+    grid.world.request(x, STREAM, Request::Subscribe { ticket: 0, from, credit: 0, timely: false });
+    let mut own = Vec::new();
+    // Each goes in a flight of its own, so `x` is sent none of the others'.
+    for _ in 0..2400 {
+        own.push(grid.offer("x".into(), 20));
+        grid.wait(Duration::from_millis(8));
+        grid.offer("y0".into(), 20);
+        grid.wait(Duration::from_millis(8));
+    }
+    grid.world.request(x, STREAM, Request::Credit { ticket: 0, credit: u32::MAX });
+    grid.wait(Duration::from_secs(1));
+    assert!(grid.delivered == own, "{} of {} came", grid.delivered.len(), own.len());
+}

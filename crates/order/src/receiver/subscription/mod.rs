@@ -133,7 +133,7 @@ impl Subscription {
                     self.position.passed.get_or_insert(self.position.next);
                     self.step_past(batch.history(), out.now);
                 }
-            } else if self.pass_unsent(others, horizon, out.now) {
+            } else if self.pass_unsent(others, store, horizon, out.now) {
                 continue;
             } else if let Some((end, cause, head)) = horizon.gap(self.position.next, self.timely) {
                 self.tell_passed(out);
@@ -184,8 +184,13 @@ impl Subscription {
     }
 
     /// Goes past batches that an `addressed_only` receiver is not sent. Returns whether it has moved, or is found to have forked.
-    fn pass_unsent(&mut self, others: &Others, horizon: &Horizon, now: Time) -> bool {
-        let (Some(accounts), next) = (&others.accounts, self.position.next) else { return false };
+    fn pass_unsent(&mut self, others: &mut Others, store: &Store, horizon: &Horizon, now: Time) -> bool {
+        let (Some(accounts), next) = (&mut others.accounts, self.position.next) else { return false };
+        // The accounts may have forgotten what the next own batch follows. If it is held, it will not come again to show them.
+        let unknown = accounts.end_of_others(next).filter(|&end| accounts.history_at(end).is_none());
+        if let Some(batch) = unknown.and_then(|end| store.get(end)?.batch(end)) {
+            accounts.history(batch.seq(), batch.follows());
+        }
         // A restart of the log gives its own notice.
         let voids = horizon.voids().iter().filter(|void| void.end > next).map(|void| void.start);
         let limit = voids.fold(Seq::MAX, Seq::min);
