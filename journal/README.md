@@ -178,7 +178,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [first-second](first-second.md): Why the first second of a load was slow. Random hold-offs spread the first lie's burst.
 - [prepared-heap](prepared-heap.md): The heap is prepared above its top. Past 256 MB, no prepared page had ever been used.
 - [full-load](full-load.md): Six sources at the full load on one machine. It was reached, with keepers in memory.
-- [one-stream-on-several-cores](one-stream-on-several-cores.md): Why one stream stops at 3,500 to 4,000 batches a second.
+- [one-stream-on-several-cores](one-stream-on-several-cores.md): Taking a source's sending and encoding off its stream's thread, what a source and a keeper cost, receipts for every batch, and the C library's speed.
 - [growth](growth.md): What binds first as the mesh grows. It says what is flat, and what would keep it so.
 
 ## Measurements

@@ -67,7 +67,7 @@ Not built: a floor from the best recent rate of delivery, as in BBR. That window
 - That messages alone would do, as they are smaller. They met the window and the trials, and lost more than frames had.
 - That `starved-receivers-of-full-flights-leave-the-feed` had got worse when its seed began to fail. Its slowest batch varies from 1.7 to 5 s by chance: over 24 seeds the mean is 3.07 s before and 2.96 s after, and 4 and 2 seeds fail.
   Two mends were tried for it. Lean spares for a current reader that lacks much gave 3.25 s and 2 failures. No race between uplinks while the node itself is overloaded gave 3.07 s and 1 failure, and was kept, as such a race can only add work.
-  **Neither moves the mean,** so that its own seed passes again is luck. The spread comes from one of six streams falling further behind than the others, which is not traced.
+  **Neither moves the mean,** so that its own seed passes again is luck. The spread comes from one of six streams falling further behind than the others, which [the end of this page](#a-starved-nodes-queue-passes-for-a-longer-path) explains.
 
 ## The return to a feed
 
@@ -239,3 +239,18 @@ Two flights in a row cross it in 15 to 20 ms, and no acknowledgement comes meanw
 
 The last has the least reach: narrow lines, lines whose backlog is most of their traffic, and lines that really stand still keep their allowance. The scenario now runs on 8 seeds.
 Of 24 further seeds, seed 41 still takes 390 ms, with or without stalls. There a window of 336 kB in slow start meets the queue, which we did not trace.
+
+## A starved node's queue passes for a longer path
+
+**This is found, and not mended.** In `starved-receivers-of-full-flights-leave-the-feed`, one stream sometimes gets nothing for 1 to 3 s. A trace of answers showed the parent sending 1.4 MB of frames at once, where its window should be about 0.3.
+The receiver's socket overflowed, and the parent sent them again only after its timeout. The window of frames follows the link's least round trip, and the link takes a queue that outlasts its cuts for part of the path. Here that queue is the receiver's own.
+
+| the least round trip may rise | the slowest batch over seeds 1 to 12, s | `starved-relays-and-lossy-links` |
+| --- | --- | --- |
+| as it is | 2.1 to 4.8, and 3.0 on average | holds, with a slowest batch of 43 s |
+| only while neither end is starved | 2.0 to 3.4, and 2.7 | **loses 8,436 batches** |
+| only while the far end is not | 2.0 to 3.3, and 2.5 | holds, with 42 s |
+| as it is, but repair is told the session's least while the far end is starved | 1.9 to 4.0, and 2.8 | holds, with 41 s |
+
+The last column is one seed, and the second row also had the log's beats unacknowledged, though it lost 9,761 without that. Starved relays behind lossy links may need the wider window, or that scenario may be close to its edge anyway.
+A gain in delay is not worth a risk of loss, so none was kept. The third row is the one to sweep first.
