@@ -92,7 +92,9 @@ impl Processor {
         self.free_at_ns.len() > 1
     }
 
-    pub fn used(&self) -> Duration {
-        Duration::from_nanos(self.used_ns)
+    /// What it has done by `now`. A round is charged as it begins, and on a starved node may last for seconds.
+    pub fn used(&self, now: Time) -> Duration {
+        let left: u64 = self.free_at_ns.iter().map(|free_at| free_at.saturating_sub(now.0 * 1000)).sum();
+        Duration::from_nanos(self.used_ns.saturating_sub((left as f64 * self.speed) as u64))
     }
 }
