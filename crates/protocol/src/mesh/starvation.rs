@@ -43,7 +43,9 @@ impl Starvation {
             }
         }
         // A child's samples end at other times, so its charge may stand for over one of them after this node's last.
-        let is_past = |sign: Time| now.since(sign) >= EXCUSE && sign < began;
+        // A sample that brings far more than it should holds what came too late for the last, and shows no recovery.
+        let is_rush = 2 * node.got > 3 * node.expected;
+        let is_past = |sign: Time| now.since(sign) >= EXCUSE && sign < began && !is_rush;
         self.at.take_if(|at| is_past(*at));
         if is_past(self.caused_at) {
             self.causes.0.clear();
