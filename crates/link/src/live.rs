@@ -16,7 +16,7 @@ use crate::{
     datagram::{PULSE, SOFT},
     flow::Control,
     liveness::{CLEAN, History, Liveness, PADDED},
-    messages::{Connection, Sample, Sender, Soft},
+    messages::{Connection, Sample, Sender, Soft, Turns},
     rekey::{self, Proofs},
 };
 
@@ -31,6 +31,9 @@ pub(crate) struct Live {
     pub pulses: Channel,
     pub liveness: Liveness,
     pub soft: Soft,
+    /// Of the log's messages from this end, and from the neighbour.
+    sent_turns: Turns,
+    pub heard_turns: Turns,
     pub sender: Sender,
     pub control: Control,
 }
@@ -55,6 +58,8 @@ impl Live {
             unannounced: Some(session),
             liveness: Liveness::new(now, terms, gate, history, phase),
             soft: Soft::new(terms, health),
+            sent_turns: Turns::default(),
+            heard_turns: Turns::default(),
             sender: Sender::new(terms),
             control: Control::new(now, terms, gate),
         };
@@ -86,7 +91,25 @@ impl Live {
         }
         // A ping costs as much as a small message, and a quorum hides one late reply.
         self.sender.chase |= topic == Topic::Log && message.len() > terms.max_datagram;
-        self.sender.outgoing.push(lane, topic, message, ticket)
+        let is_queued = self.sender.outgoing.push(lane, topic, message, ticket);
+        if is_queued && topic == Topic::Log {
+            self.sent_turns.count_reliable(1);
+        }
+        is_queued
+    }
+
+    /// Puts one of the log's beats in a datagram that is not acknowledged, if it can go that way. See [`Turns`].
+    pub fn pack_beat(&mut self, now: Time, lane: Lane, beat: &[u8]) -> bool {
+        let is_packed = self.gate.measures.load(Relaxed)
+            && !self.sender.is_backlogged()
+            && self.sender.window.flight == 0
+            && self.control.paces()[0].is_none()
+            && self.soft.pack(now, lane, Topic::Log, &self.sent_turns.label(beat));
+        if is_packed {
+            self.liveness.speak(now);
+            self.liveness.logged = Some(now);
+        }
+        is_packed
     }
 
     /// Acts on what the connection has taken, and on the time. QUIC's clock counts from `origin`. An error ends the session.
@@ -197,9 +220,13 @@ impl Live {
             self.hear(events);
             self.connection.ack_promptly();
         }
+        self.heard_turns.count_reliable(std::mem::take(&mut self.connection.incoming.skipped_turns));
         for (lane, topic, bytes) in self.connection.incoming.end_round() {
             if is_traffic(topic) {
                 self.gate.note_traffic(now);
+            }
+            if topic == Topic::Log {
+                self.heard_turns.count_reliable(1);
             }
             if (lane, topic) != rekey::CHANNEL || !self.proofs.take(&bytes) {
                 events.push_back(Event::Message { lane, topic, bytes });

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_topology::{Failover, Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
 use rankcast_wire::{
-    Counter, Event, Identity, Outbox, Time, Topic,
+    Carriage, Counter, Event, Identity, Outbox, Time, Topic,
     charter::{LogStatus, Majority, Roll, Vote},
     encode,
     moves::{Move, addresses},
@@ -318,8 +318,13 @@ impl Group {
 
     /// Sends a message, if a link works.
     pub fn send(&self, to: NodeId, message: &Message, out: &mut Outbox) {
+        self.send_by(Carriage::Reliable, to, message, out);
+    }
+
+    /// The same, by either of the carriages that keep the order.
+    pub fn send_by(&self, carriage: Carriage, to: NodeId, message: &Message, out: &mut Outbox) {
         if let Some(link) = self.link_to(to) {
-            out.send_bytes(link, Topic::Log, message.to_vec().into());
+            out.send_by(carriage, link, Topic::Log, message.to_vec().into());
         }
     }
 

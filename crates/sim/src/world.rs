@@ -277,7 +277,11 @@ impl World {
     pub fn cpu_time(&self, node: NodeId) -> Duration {
         let host = &self.shards.of(node).hosts[&node];
         host.cpu_time
-            + host.process.as_ref().map(|process| process.machine.processor.used(self.now())).unwrap_or_default()
+            + host
+                .process
+                .as_ref()
+                .map(|process| process.machine.processor.used(self.now()))
+                .unwrap_or_default()
     }
 
     /// Sets what a link does to what `from` sends. An installed node's topology must have the link.

@@ -66,6 +66,9 @@ pub enum Carriage {
     Reliable,
     /// The same, for a rare and urgent one that would otherwise wait a round trip for an idle link's window to grow.
     Burst,
+    /// For the log's beats, which are repeated before long. One may be lost, but it never overtakes another message of the log,
+    /// and is never overtaken.
+    InTurn,
     /// At once, as *soft state*, which its sender repeats before long. That may be lost, or overtake other messages.
     Soft,
     /// As soft state, with the next that crosses the link, or else at this time.

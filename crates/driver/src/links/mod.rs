@@ -173,6 +173,7 @@ impl<O: Clone> Links<O> {
             let due = match carriage {
                 Carriage::Reliable => slot.link.send_with(now, ticket, lane, topic, bytes).then_some(now),
                 Carriage::Burst => slot.link.send_burst(now, lane, topic, bytes).then_some(now),
+                Carriage::InTurn => slot.link.send_in_turn(now, ticket, lane, bytes).then_some(now),
                 Carriage::Soft => slot.link.send_soft(now, lane, topic, bytes),
                 Carriage::By(due) => slot.link.send_soft(due, lane, topic, bytes),
                 Carriage::OnBeat(period) => {

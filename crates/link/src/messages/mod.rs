@@ -15,6 +15,7 @@ mod sorter;
 mod stalls;
 mod tls;
 mod transport;
+mod turns;
 mod window;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub(crate) use sender::Sender;
 pub(crate) use soft::Soft;
 pub(crate) use sorter::MOST_HOLD;
 pub use tls::Keyring;
+pub(crate) use turns::Turns;
 use window::Window;
 pub(crate) use window::{Conditions, Sample};
 

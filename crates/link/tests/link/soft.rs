@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use rankcast_link::Terms;
-use rankcast_wire::{BEAT, Topic};
+use rankcast_wire::{BEAT, Topic, flow::Priority};
 
 use crate::pair::{LANE, Pair, ms};
 
@@ -76,4 +76,46 @@ fn soft_state_of_any_size_and_amount_arrives_through_a_bottleneck() {
     let mut lens = Vec::from_iter(pair.ends[1].messages.iter().map(|it| it.3.len()));
     lens.sort_unstable();
     assert!(lens.into_iter().eq(0..2000));
+}
+
+/// A link of format 7, on which the log says so many things 5 ms apart. One in `every` is no beat. Returns what came.
+fn beat(count: u32, every: u32, path: impl Fn(&mut Pair)) -> (Pair, Vec<u32>) {
+    let mut pair = Pair::settled(|terms| (terms.carries_log, terms.measures) = (true, true));
+    path(&mut pair);
+    for number in 1..=count {
+        let message = Bytes::copy_from_slice(&number.to_be_bytes());
+        match number % every {
+            0 => assert!(pair.send(0, LANE, Topic::Log, message)),
+            _ => assert!(pair.ends[0].link.send_in_turn(
+                pair.now,
+                Priority::of(Topic::Log).into(),
+                LANE,
+                message
+            )),
+        }
+        pair.run(ms(if number % 4 == 0 { 100 } else { 5 }));
+    }
+    pair.run(ms(1_000));
+    let came =
+        pair.ends[1].messages.iter().map(|it| u32::from_be_bytes(it.3[..].try_into().unwrap())).collect();
+    (pair, came)
+}
+
+#[test]
+fn the_logs_beats_are_not_acknowledged() {
+    let answers = |every| {
+        let (pair, came) = beat(400, every, |_| {});
+        assert!(came.into_iter().eq(1..=400));
+        pair.ends[1].sent.len()
+    };
+    assert!(answers(u32::MAX) + 350 < answers(1));
+}
+
+#[test]
+fn the_logs_beats_keep_their_place_on_a_link_that_reorders() {
+    let (pair, came) = beat(2000, 7, |pair| (pair.jitter, pair.duplicates) = (ms(20), 0.1));
+    assert!(came.is_sorted_by(|one, next| one < next));
+    assert!((7..=2000).step_by(7).all(|number| came.contains(&number)));
+    assert!((1500..2000).contains(&came.len()), "only those that were overtaken are lost: {}", came.len());
+    pair.assert_never_down();
 }

@@ -87,7 +87,7 @@ impl Replica {
             self.supplies(group, now).into_iter().min_by_key(|&(peer, _)| Some(peer) <= self.refill.peer);
         if let Some((peer, seqs)) = turn.filter(|_| has_log) {
             let bytes = self.refill.bytes.clamp(LEAST_BYTES, MOST_BYTES);
-            self.gossip_to(peer, Some((seqs.clone(), bytes)), group, out);
+            group.send(peer, &self.gossip_for(peer, Some((seqs.clone(), bytes)), group, out.now), out);
             let until = now + 2 * SILENCE + 4 * group.round_trip(peer);
             self.refill = Refill { step: Step::Asking(seqs), until, peer: Some(peer), asked: now, bytes };
         }

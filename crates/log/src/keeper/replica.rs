@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{
-    Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk, first_of_era,
+    Carriage, Counter, Epoch, Extent, History, Outbox, Seq, Time, charter::Vote, decode, disk, first_of_era,
 };
 
 use super::{
@@ -443,7 +443,7 @@ impl Replica {
         self.review(group, out);
         self.tell_of_refill(group, out);
         self.explain_absence(group, out);
-        self.announce(group, out);
+        self.announce_by(Carriage::InTurn, group, out);
     }
 
     /// Does whatever the last input has made possible.

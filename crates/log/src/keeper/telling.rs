@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use rankcast_topology::{Format, NodeId, Tail};
-use rankcast_wire::{Outbox, Seq, Time, some_runs};
+use rankcast_wire::{Carriage, Outbox, Seq, Time, some_runs};
 
 use super::replica::Replica;
 use crate::{
+    epoch::Position,
     group::{BEAT, Group},
     message::{Gossip, Holdings, Message, MoreNews, News, Report, Serial, State},
 };
@@ -22,6 +23,8 @@ pub struct Telling {
     pub hurried: bool,
     /// A mark came as a message since the last report. The writer may have missed frames.
     probed: bool,
+    /// The tip and the commit that the holder was last told of.
+    reached: (Position, Position),
 }
 
 impl Telling {
@@ -84,6 +87,10 @@ impl Replica {
 
     /// Gives a source a report with news.
     pub fn report(&mut self, to: NodeId, group: &Group, out: &mut Outbox) {
+        self.report_by(Carriage::Reliable, to, group, out);
+    }
+
+    fn report_by(&mut self, carriage: Carriage, to: NodeId, group: &Group, out: &mut Outbox) {
         let report = self.next_report(group, out);
         let mut news = self.news(&group.members, group, out.now);
         news.invites = self.fencing.detector.invites(to, out.now);
@@ -95,7 +102,8 @@ impl Replica {
             self.fencing.stand_in.filter(|it| it.home != to || self.fencing.detector.hears(to, out.now));
         let others = group.stream.sources.iter().filter(|&&source| source != to);
         let witnessed = others.filter_map(|source| *self.fencing.witnessed.get(source)?).max();
-        group.send(
+        group.send_by(
+            carriage,
             to,
             &Message::Report(
                 report,
@@ -125,30 +133,47 @@ impl Replica {
     /// Answers a sync or a mark, in as few bytes as will do.
     pub fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {
         self.telling.is_due = false;
-        let hurry = !std::mem::take(&mut self.telling.probed) && self.telling.hurried;
+        let probed = std::mem::take(&mut self.telling.probed);
         let report = self.next_report(group, out);
         let Some(source) = self.fencing.fence.source else { return };
-        let send = if hurry { Group::hurry } else { Group::send };
-        send(group, source, &Message::Report(report, None, Tail::default()), out);
+        let reached = (report.state.tip, report.state.commit);
+        let is_news = std::mem::replace(&mut self.telling.reached, reached) != reached;
+        let report = Message::Report(report, None, Tail::default());
+        if self.telling.hurried && !probed {
+            group.hurry(source, &report, out);
+        } else {
+            group.send_by(if is_news { Carriage::Reliable } else { Carriage::InTurn }, source, &report, out);
+        }
     }
 
     /// Tells every source and peer where this keeper stands.
     pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
-        group.stream.sources.iter().for_each(|&source| self.report(source, group, out));
-        group.peers().for_each(|peer| self.gossip_to(peer, None, group, out));
+        self.announce_by(Carriage::Reliable, group, out);
+    }
+
+    pub fn announce_by(&mut self, carriage: Carriage, group: &Group, out: &mut Outbox) {
+        group.stream.sources.iter().for_each(|&source| self.report_by(carriage, source, group, out));
+        for peer in group.peers() {
+            group.send_by(carriage, peer, &self.gossip_for(peer, None, group, out.now), out);
+        }
     }
 
     /// See [`Holdings::wants`].
-    pub fn gossip_to(&self, peer: NodeId, wants: Option<(Range<Seq>, u64)>, group: &Group, out: &mut Outbox) {
-        let gossip = Gossip {
+    pub fn gossip_for(
+        &self,
+        peer: NodeId,
+        wants: Option<(Range<Seq>, u64)>,
+        group: &Group,
+        now: Time,
+    ) -> Message {
+        Message::Gossip(Gossip {
             state: Some(self.told()),
-            news: self.news(&[group.me, peer], group, out.now),
-            cannot_serve: !self.serves(group, out.now),
+            news: self.news(&[group.me, peer], group, now),
+            cannot_serve: !self.serves(group, now),
             floor: self.told_floor(),
             bequest: self.store.bequest().cloned(),
             holdings: self.stock.own.clone().map(|own| Holdings { wants, ..own }.into()),
             salvageable: self.salvageable(),
-        };
-        group.send(peer, &Message::Gossip(gossip), out);
+        })
     }
 }

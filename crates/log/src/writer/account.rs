@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::{NodeId, Tail};
-use rankcast_wire::{Epoch, Outbox, Time, charter::Roll};
+use rankcast_wire::{Carriage, Epoch, Outbox, Time, charter::Roll};
 
 use super::Writer;
 use crate::{
@@ -41,7 +41,9 @@ impl Writer {
         if out.now >= self.accounts.next_greeting {
             self.accounts.next_greeting = out.now + SILENCE / 2;
             let greeting = Message::Greeting(self.run, Tail(self.lead().is_none().then(|| self.used())));
-            self.group.peers().for_each(|keeper| self.group.send(keeper, &greeting, out));
+            self.group
+                .peers()
+                .for_each(|keeper| self.group.send_by(Carriage::InTurn, keeper, &greeting, out));
         }
     }
 

@@ -10,7 +10,8 @@ use std::{
 
 use rankcast_topology::NodeId;
 use rankcast_wire::{
-    Counter, Epoch, Flight, History, Lineage, Outbox, Seq, Time, Topic, charter::Charter, conflict, earliest,
+    Carriage, Counter, Epoch, Flight, History, Lineage, Outbox, Seq, Time, Topic, charter::Charter, conflict,
+    earliest,
 };
 
 use super::{
@@ -41,6 +42,17 @@ pub const MOST_QUEUE: Duration = Duration::from_millis(200);
 const OVERTAKING_ROOM: u64 = 5000;
 /// An echo that takes longer has waited for an outage or a pause, and says nothing of the next.
 const LONGEST_ECHO: Duration = SILENCE.saturating_mul(2);
+
+/// Why marks are sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// More has been stored. They go as frames where they can.
+    Commit,
+    /// Somebody waits for their echoes, so they must be answered.
+    Question,
+    /// The next beat makes up for any that is lost.
+    Beat,
+}
 
 /// The writer's end of the log.
 pub struct Pipeline {
@@ -336,12 +348,12 @@ impl Pipeline {
         earliest(entries.chain([self.marks_due.filter(|_| self.committed < self.stored)]))
     }
 
-    /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
+    /// Sends each keeper a mark.
     pub fn mark(
         &mut self,
         (oldest, due): (Seq, Seq),
         bequest: &Bequest,
-        hurry: bool,
+        occasion: Occasion,
         group: &Group,
         out: &mut Outbox,
     ) {
@@ -364,10 +376,12 @@ impl Pipeline {
             );
             if overtakes {
                 group.hurry(keeper, &mark, out);
-            } else if hurry && follower.takes_hurried_marks() {
+            } else if occasion == Occasion::Commit && follower.takes_hurried_marks() {
                 group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
                 hurried += usize::from(group.members.contains(&keeper));
+            } else if occasion == Occasion::Beat {
+                group.send_by(Carriage::InTurn, keeper, &mark, out);
             } else {
                 group.send(keeper, &mark, out);
             }
@@ -437,7 +451,7 @@ impl Pipeline {
                 reports.reached(&self.electorate, out.now, |_, report| Some(Reverse(report.sync_time)));
             self.sync_time = quickest.map_or(self.sync_time, |Reverse(time)| time.min(SILENCE));
             self.stored = stored;
-            self.mark(expired, bequest, true, group, out);
+            self.mark(expired, bequest, Occasion::Commit, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.
