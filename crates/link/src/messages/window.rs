@@ -298,7 +298,9 @@ impl Window {
             Phase::Draining { since, round_trip: first, flight: then } if fullness > 1.0 => {
                 // A queue of the window's own making gets shorter as less is in flight.
                 let is_level = 8 * first.abs_diff(round_trip) < first.saturating_sub(empty);
-                if now >= since + LASTING && (is_least || is_level && flight <= 0.7 * then) {
+                // A node that is short of time keeps packets waiting too. Taken for the path, that would widen the windows of repair.
+                let is_of_path = !path.far.is_starved() && !path.near.is_starved();
+                if now >= since + LASTING && is_of_path && (is_least || is_level && flight <= 0.7 * then) {
                     self.base = Some(round_trip.saturating_sub(path.far.wait()));
                     self.uncut = then;
                     return self.forget_cuts();
