@@ -146,10 +146,16 @@ impl Sender {
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
         self.review(out);
         if !stage.addressed.wanted(flight.header()).is_empty() {
-            let (terms, Outlet { pusher, key, .. }) =
+            let (terms, Outlet { pusher, key, feeds, .. }) =
                 (Terms::new(flight.header().clone(), plan.clone())?, &mut self.outlet);
             let generations = Vec::from_iter(flight.generations());
-            pusher.push((&terms, stage.id, key), &stage.addressed, &generations, &Default::default(), out);
+            pusher.push(
+                (&terms, stage.id, key),
+                &stage.addressed,
+                &generations,
+                |link| !feeds.is_cut(link),
+                out,
+            );
         }
         if !self.has_children(&route) {
             return Some(());

@@ -103,13 +103,13 @@ impl Pusher {
         Self { serial, sets: VecDeque::new(), encoder: Encoder::new() }
     }
 
-    /// Sends each of a stage's children what is its own in these generations. Children with the same batches share a parcel.
+    /// Sends each child that `is_fed` what is its own in these generations. Children with the same batches share a parcel.
     pub fn push(
         &mut self,
         (terms, stage, key): (&Terms, StageId, &SecretKey),
         children: &Children,
         generations: &[Generation],
-        down: &BTreeSet<LinkId>,
+        is_fed: impl Fn(LinkId) -> bool,
         out: &mut Outbox,
     ) {
         let (mut common, mut own) = (Vec::new(), BTreeMap::<usize, Vec<Seq>>::new());
@@ -128,7 +128,7 @@ impl Pusher {
         }
         let mut alike = BTreeMap::<_, Vec<&Child>>::new();
         for (child, own) in own.into_iter().map(|(place, own)| (&children.all[place], own)) {
-            if !down.contains(&child.link) {
+            if is_fed(child.link) {
                 alike.entry((own, child.is_coded)).or_default().push(child);
             }
         }

@@ -1,8 +1,8 @@
 //! The last hop to a receiver that takes only what is addressed to it. See journal/extracts.md.
 //!
 //! Its parents decode the generations that may hold its batches, and each pushes it one parcel of signed
-//! [extracts](rankcast_evidence::Extract). A flight that has nothing for it costs it nothing. So such a feed has no notices, no
-//! top-ups and no states, and the receiver needs no plan to read it.
+//! [extracts](rankcast_evidence::Extract). A flight that has nothing for it costs it nothing. So such a feed has no notices and no
+//! top-ups, and the receiver needs no plan to read it. Like any feed, it ends while its line has no room for it (F11).
 
 mod children;
 mod inbox;

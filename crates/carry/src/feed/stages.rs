@@ -29,7 +29,7 @@ pub fn idle_links<'a>(
     &links(idle) - &links(busy)
 }
 
-/// The links of a node's usual and dormant children, each with whether a feed that `supplies` flights leads to it.
+/// The links of a node's usual, dormant and addressed children, each with whether a feed that `supplies` flights leads to it.
 pub fn supplied_children<'a>(
     routes: impl Iterator<Item = &'a Route>,
     supplies: impl Fn(LinkId, &Feed) -> bool,
@@ -45,6 +45,7 @@ pub fn supplied_children<'a>(
             let feeds = stage.children.iter().chain(stage.dormant.iter().map(|child| &child.feed));
             feeds
                 .filter_map(|feed| feed.link)
+                .chain(stage.addressed.links())
                 .for_each(|link| *children.entry(link).or_default() |= is_supplied);
         }
     }

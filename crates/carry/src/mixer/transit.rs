@@ -357,7 +357,8 @@ impl Transit {
         let copied = Generations::from_iter(copies.iter().map(|batch| batch.index() as u8));
         let uncopied = (generations & !copied).iter().filter(is_owed).collect();
         if !copies.is_empty() && !plan.addressed.is_empty() {
-            outlet.pusher.push((&self.terms, plan.id, key), &plan.addressed, &copies, down, out);
+            let is_fed = |link| !down.contains(&link) && !outlet.feeds.is_cut(link);
+            outlet.pusher.push((&self.terms, plan.id, key), &plan.addressed, &copies, is_fed, out);
         }
         let emission = emitter.sign()?;
         let copy = (!copies.is_empty() && plan.sends_copies()).then(|| {

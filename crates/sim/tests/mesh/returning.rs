@@ -22,6 +22,12 @@ fn two_ways() -> Sample {
     Sample::new().stream("s", &["a", "c"]).link("a", "b").link("c", "d").receiver("x", &["b", "d"])
 }
 
+fn addressed_only(mut sample: Sample) -> Sample {
+    let x = sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap();
+    (x.addressed_only, x.addressed_rate, x.addressed_bytes) = (true, Some(50), Some(14_400));
+    sample
+}
+
 /// Both subscribe at `x`. Commands are valid for 1 s.
 #[derive(Clone, Copy, Debug)]
 struct Case {
@@ -182,13 +188,27 @@ fn both_are_served_behind_a_long_narrow_trunk() {
 
 #[test]
 fn both_are_served_behind_it_at_a_receiver_that_is_addressed_only() {
-    let sample = || {
-        let mut sample = chain();
-        let x = sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap();
-        (x.addressed_only, x.addressed_rate, x.addressed_bytes) = (true, Some(50), Some(14_400));
-        sample
-    };
-    Case { sample, narrow: &["a--b"], delay_ms: 50, ..USUAL }.assert_both_are_served();
+    Case { sample: || addressed_only(chain()), narrow: &["a--b"], delay_ms: 50, ..USUAL }
+        .assert_both_are_served();
+}
+
+#[test]
+fn extracts_give_way_with_five_seconds_left_before_expiry() {
+    Case { sample: || addressed_only(chain()), away_s: 55, ..USUAL }.assert_both_are_served();
+}
+
+#[test]
+fn extracts_give_way_on_a_link_whose_capacity_is_not_declared() {
+    let outcome = Case { sample: || addressed_only(chain()), declared: false, delay_ms: 50, ..USUAL }.run();
+    assert_eq!((outcome.expired, outcome.stale), (0, 0), "{outcome:?}");
+}
+
+/// Neither line has room for a feed of extracts, so every batch comes by repair.
+#[test]
+fn extracts_give_way_on_two_uplinks_that_carry_half_each() {
+    let (sample, narrow) = (|| addressed_only(two_ways()), &["b--x", "d--x"]);
+    let outcome = Case { sample, narrow, mbit: 7.5, ..USUAL }.run();
+    assert_eq!((outcome.expired, outcome.stale), (0, 0), "{outcome:?}");
 }
 
 #[test]
