@@ -10,7 +10,7 @@ This is the last hop of [addressed-only](addressed-only.md). How the receiver kn
 
 | option | why or why not |
 | --- | --- |
-| A feed of copies, with fewer generations | It was the first design. But a parcel passes the gate only under its plan, so each new plan would have to cross the narrow line before the next command could. A plan for 900 receivers takes over a second there. The feed's states, notices and serials all assume that every flight comes. |
+| A feed of copies, with fewer generations | It was the first design. But a parcel passes the gate only under its plan, so each new plan would have to cross the narrow line before the next command could. A plan for 900 receivers takes over a second there. The feed's notices and serials assume that every flight comes. |
 | A cursor that stands ahead, in repair | One uplink answers, and unsigned. With copies that had a p99.9 of 361 ms against 32. |
 | **A parcel of its own, beside the gate** | Built. The source's header vouches for each *extract*: a generation, or one record of a bundle with its Merkle path. The receiver reads it with no plan, and needs one only to name a liar and to know which uplinks owe it batches. |
 
@@ -41,6 +41,18 @@ Only signed batches that are the receiver's own count, and each once. Otherwise 
 **A wrong charge.** I then ran ten kinds of liar above a relay that has such a child. With errors beyond t, the honest relay could not decode, pushed nothing, and was reported as withholding. A relay that mixes passes such packets on, so it had never needed an excuse. What a stage owes as copies and cannot decode now counts as not emitted, so the relay pleads starvation and the blame moves up. A liar that spoils only one child's batches, in a stream that is mostly others', leaves the relay without that plea.
 
 **The limit:** a sole uplink that withholds repairs too is not charged, as nothing turns up. The receiver shows as `behind`, and no plan could go round that link anyway.
+
+## A feed that never gave way
+
+I first gave these feeds no states at all, reasoning that a few commands fill no line. That lost data. A receiver may have many own batches, and a subscriber that returns needs the line for its backlog. With 5.8 Mbit/s of own batches, simulated:
+
+| line | expired, with no states | now |
+| --- | --- | --- |
+| one of 14 Mbit/s, and 5 s left before expiry | 821 | 0 |
+| the same with its capacity undeclared, and 15 s left | 1,403, and 319 of another subscriber's commands stale | 0, and none stale |
+| two of 7.5 Mbit/s | 1,807 | 0 |
+
+The parent now ends a feed of extracts by the same rule as any other (F11), and says why. The current subscriber's batches then come by denial and repair. In ten more variants nothing expired or was stale, and the slowest command took at most 105 ms longer than at an ordinary receiver.
 
 ## The plan
 
