@@ -85,7 +85,7 @@ impl<O: Clone> Worker<O> {
 
     pub fn input(&mut self, lane: Lane, input: Input, host: &mut dyn Host<O>) {
         let Some(Running { start, machine, out, deadline }) = self.lanes.get_mut(&lane) else { return };
-        (out.io.lag, out.io.queue) = (self.load.lag, self.load.queue());
+        out.io.lag = self.load.lag;
         out.io.dropped_at = self.ports.dropped_at;
         out.io.load = self.load.load(host.now());
         if let Input::Link { link, .. } = input {

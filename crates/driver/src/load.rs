@@ -55,8 +55,6 @@ pub(crate) struct Detector {
     /// The time in stalls that has yet to be counted, and when the last of them ended.
     pub stalled: Duration,
     stall_ended: Time,
-    /// For the same eighths: the longest wait of frames in a standing queue.
-    queues: [Duration; 8],
 }
 
 impl Detector {
@@ -77,8 +75,6 @@ impl Detector {
             let [.., usual, _, _] = sorted;
             self.lag = if usual < LEAST_LAG { Duration::ZERO } else { usual.min(VERY_LATE) };
             wakes.rotate_right(1);
-            self.queues.rotate_right(1);
-            self.queues[0] = Duration::ZERO;
             (wakes[0], *ends) = (Duration::ZERO, now + CALM / 8);
         }
     }
@@ -109,9 +105,6 @@ impl Detector {
         // Frames that have waited through a whole round show a want of time too, as when threads share a core.
         let piles_up = stands && (self.is_busy(now) || reached <= self.worked);
         self.opened = now;
-        if stands {
-            self.queues[0] = self.queues[0].max(wait.min(CALM));
-        }
         let lasts = !matches!(self.state, State::Late { since } if now.since(since) <= 2 * VERY_LATE);
         self.state = match self.state {
             State::Overloaded { .. } if piles_up => State::Overloaded { until: now + CALM },
@@ -129,11 +122,6 @@ impl Detector {
         if now.since(since) > STALL {
             self.stalled += now.since(since.max(std::mem::replace(&mut self.stall_ended, now)));
         }
-    }
-
-    /// The longest that frames have waited in the last [`CALM`], but for those that only a stall has held up.
-    pub fn queue(&self) -> Duration {
-        self.queues.into_iter().max().unwrap_or_default()
     }
 
     fn is_busy(&self, now: Time) -> bool {
@@ -199,20 +187,6 @@ mod tests {
     fn overload_lasts_while_the_worker_is_busy_and_then_ends() {
         let waits = [&[100, 300, 210, 120][..], &[30; 30], &[5; 21]].concat();
         assert_eq!(verdicts(&waits, false), [&[false][..], &[true; 53], &[false]].concat());
-    }
-
-    #[test]
-    fn a_queue_is_remembered_for_a_while_and_a_stall_is_none() {
-        let (mut detector, ms) = (Detector::default(), |ms: u64| Time(ms * 1_000));
-        detector.opened(ms(0), ms(500));
-        detector.opened(ms(100), ms(501));
-        assert_eq!(detector.queue(), Duration::ZERO);
-        detector.opened(ms(600), ms(900));
-        let queues = Vec::from_iter((1..=8).map(|eighth| {
-            detector.woke(ms(900 + 250 * eighth), ms(900 + 250 * eighth));
-            detector.queue().as_millis()
-        }));
-        assert_eq!(queues, [300, 300, 300, 300, 300, 300, 300, 0]);
     }
 
     #[test]

@@ -78,8 +78,6 @@ pub struct Outbox {
     pub wall: u64,
     /// How long this lane keeps having to wait for a processor. It is zero unless the machine is full.
     pub lag: std::time::Duration,
-    /// The longest that frames have lately waited for the lane's thread, if they keep having to.
-    pub queue: std::time::Duration,
     /// When the node last found that it had dropped frames, as it could not keep up with them.
     pub dropped_at: Option<Time>,
     /// Whether its thread keeps up.
@@ -104,7 +102,6 @@ impl Outbox {
             now: Time(0),
             wall: 0,
             lag: Default::default(),
-            queue: Default::default(),
             dropped_at: None,
             load: Load::Prompt,
             gauges: BTreeMap::new(),
