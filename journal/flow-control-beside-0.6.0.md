@@ -104,3 +104,21 @@ On a quiet host, where the waits were under 3 s, the tenth did not fall behind. 
 | | 2394acd6 | 47, 53, 77 | 1,515, 1,589, 1,563 |
 | 300 a second | 6fe581c7 | 230, 338, 427 | 1,295, 1,298, 1,421 |
 | | 2394acd6 | 102, 267, 183 | 1,249, 1,357, 1,248 |
+
+## Why an overloaded host fell further behind
+
+We reproduced it with 3 sources, 6 relays and 20 receivers on three cores, at 225 to 250 batches a second for 8 s behind a liar, with 0.6.0 on three other cores at the same time. The new builds lacked link-time optimisation, and the host was busy.
+At first the slowest batch took 2.4 to 5.8 s, against 0.8 to 1.2.
+
+**It is a gap in cost, added up.** Nearly everything came by repair under both, and the machine was full. The new build took about 19% more for a batch, so its backlog grew by a fifth of a second in each second, where 0.6.0 just kept up.
+
+| what we tried | outcome |
+| --- | --- |
+| Leave the feed whenever a queue stands for 250 ms, or fetch without the bound for busy ways | No clear change |
+| Relays never leave the feed for their own overload | No change. They still decline it once all their children have |
+| Nobody ever leaves the feed | As late, with no repair at all. So leaving gains a shared machine nothing |
+| A relay ranked its uplinks anew for each uplink and each child that asks ahead, which was 5% of its time. It now does so once for a child, and does not copy what it has decoded | Kept. With the cheaper seals and signatures, a relay went from 1.22-1.28 to 1.08-1.17 times 0.6.0's cost |
+| Receivers with two uplinks got up to a third of their batches twice, as the link in use seemed slower than the idle one. While a node is late, rank its links alike | Second copies fell from 10,000 to 3,300. Not kept: an uplink that dribbles could then hold a late node for good |
+| The same, but allow each link only the time that frames have really waited at the node | Second copies of 2,667, 4,598, 2,923 and 1,780 became 2,239, 1,634, 1,842 and 1,589, and the slowest batch was no sooner. Two starved scenarios missed their limits. Taken back: see the commit "Blame no uplink for the time that its answers wait at this node" |
+
+With the receivers' cheaper records too, the last of those builds had a slowest batch of 2.5 and 2.3 s, against 1.3 and 1.7. **So the gap is smaller, and not shown to be closed.** A profile-guided build was not tried on this mesh, nor was the tenth itself run again.

@@ -44,3 +44,18 @@ Three cores of a busy host were too few to judge 50 ms. At 400 a second, runs wi
 | a new key | **82;** 14; 1.66 | **59;** 4; 1.65 |
 | cut off | **53;** 35; 1.66 | **92,** with acknowledgements of up to 69; 54; 1.67 |
 | delays | **1,336,** with acknowledgements of up to 1,048; 404; **2.23** | **100;** 78; **2.05** |
+
+## Detours in a row, through relays that decode
+
+`reroute-among-lingering-flights` took up to 62 ms on 4 seeds of 64. We had blamed lingering, and the receiver's 20 ms wait at a hole. But nothing came by repair, and the late receivers stood 13 ms apart: 22, 35 and 48 ms after the acknowledgement.
+
+A parent tells a child to call at once if the flight's trail has gone round a stage that the child hangs on too. A stage that decodes starts a new trail, and so it never said that, and each such stage in a chain of detours cost another wait.
+It has seen the old trail, though, and now judges by that. Nothing changes on the wire.
+
+| | the slowest batch there, ms | `starved-ways-take-turns`, bytes a byte |
+| --- | --- | --- |
+| before | 62, 57, 54, 53 of 64 seeds | 1.72 |
+| a stage that decodes judges by the trail that came | 46, 45, 43 of 192 | **1.91,** over its limit |
+| but not within 4 s of its usual feed bringing a flight late | 46, 45, 43 of 128 | 1.72 |
+
+A dead parent brings nothing late, so the last rule costs a death nothing. `relay-dies-among-busy-hosts` still misses on its seed 3, at 64 ms.

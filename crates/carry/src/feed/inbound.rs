@@ -65,6 +65,8 @@ pub struct Inbound {
     reached: Seq,
     /// No detour is given up before this time.
     held_until: Time,
+    /// Until when the usual feeds count as slow, since one has brought a flight that had come already.
+    slow_until: Time,
     /// Whether the usual feeds have offered all of a flight, until the caller takes that.
     pub has_offered: bool,
 }
@@ -187,7 +189,15 @@ impl Inbound {
     pub fn fed_as_usual(&mut self, link: LinkId, seqs: Range<Seq>, is_covered: bool, out: &mut Outbox) {
         self.has_offered |= is_covered;
         let spared = if self.has(seqs.end) { seqs.end } else { 0 };
+        if spared > 0 {
+            self.slow_until = out.now + HOLD;
+        }
         self.race(link, seqs, spared, is_covered, out);
+    }
+
+    /// Whether a flight that the usual feeds have not brought is likelier to be late than lost.
+    pub fn is_slow(&self, now: Time) -> bool {
+        now < self.slow_until
     }
 
     /// Decides whether a usual feed is to run, which has only now come to these batches. Up to `spared` it came in vain.

@@ -39,10 +39,10 @@ impl Dormant {
     ) -> Self {
         let first = |feeds: &[Feed]| Feed::usual(feeds).next().map(|feed| feed.parent);
         let parent = |&id: &StageId| first(&plan.stage(id)?.feeds).filter(|&parent| parent < id);
-        // A stage that decodes starts a new trail, which says nothing of those above it.
+        // A stage that decodes starts a new trail, which says nothing of those above it. Only that stage has seen the old one.
         let mixes = |id: &&StageId| plan.stage(**id).is_some_and(|it| it.need != Stage::DECODE);
         let cited = |id: &StageId| Some(id).filter(mixes).and_then(parent);
-        let above = Vec::from_iter(successors(cited(&feed.parent), cited));
+        let above = Vec::from_iter(successors(parent(&feed.parent), cited));
         let uplink = || {
             let receiver = mesh.neighbour(plan.stage(feed.parent)?.node, feed.link?)?.node;
             first(&plan.sink(receiver)?.feeds)
@@ -53,7 +53,7 @@ impl Dormant {
         Self { feed, stage, shared, below }
     }
 
-    /// For an emission that has been through these stages. A child that is among them has no use for it.
+    /// For an emission whose inputs have been through these stages. A child that is among them has no use for it.
     pub fn need(&self, trail: &[StageId]) -> Option<Need> {
         if self.stage.is_some_and(|own| trail.contains(&own)) {
             None

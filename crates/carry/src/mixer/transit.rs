@@ -7,6 +7,7 @@ use rankcast_evidence::{Emitter, Flaw, PlainCopy, Sent, Tainted, Terms};
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Generation, Outbox, Seq, Time};
+use smallvec::SmallVec;
 
 use super::{
     Noticed,
@@ -285,7 +286,16 @@ impl Transit {
             {
                 fed.extend(present);
             }
-            let mut dormant = relay.outlet.dormant(plan, emitted.emission.stages());
+            let mut trail = SmallVec::<[_; 16]>::from_slice(emitted.emission.stages());
+            let decodes = self.terms.decodes(plan.id);
+            if decodes && !plan.dormant.is_empty() {
+                trail.extend(self.vetting.iter().flat_map(|vetting| vetting.stages(plan.feeds.clone())));
+            }
+            let mut dormant = relay.outlet.dormant(plan, &trail);
+            // Where both ways are nearly full, every hasty call would bring a second copy.
+            if decodes && relay.feeds.is_slow(now) {
+                dormant.iter_mut().for_each(|(_, need)| *need = Need::Unlikely);
+            }
             dormant.retain(|(child, _)| child.link.is_some_and(|link| !relay.down.contains(&link)));
             relay.outlet.send(&self.terms, fed, dormant, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);

@@ -1,5 +1,7 @@
 //! A relay's verdicts on its parents' vouchers.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rankcast_evidence::{Flaw, Proof, Terms, Trail, Voucher};
 use rankcast_plan::{Feed, StageId};
@@ -39,6 +41,12 @@ impl Vetting {
 
     pub fn verdict(&self, parcel: ParcelId) -> Option<&Result<Voucher, Flaw>> {
         self.verdicts.iter().rfind(|(judged, _)| *judged == parcel).map(|(_, verdict)| verdict)
+    }
+
+    /// The stages that the admitted parcels of these feeds have been through.
+    pub fn stages(&self, feeds: Range<usize>) -> impl Iterator<Item = StageId> {
+        let verdicts = self.verdicts.iter().filter(move |(parcel, _)| feeds.contains(&parcel.feed));
+        verdicts.filter_map(|(_, verdict)| verdict.as_ref().ok()).flat_map(Voucher::stages)
     }
 
     pub fn admitted(&self) -> &[Bytes] {
