@@ -119,6 +119,6 @@ At first the slowest batch took 2.4 to 5.8 s, against 0.8 to 1.2.
 | Nobody ever leaves the feed | As late, with no repair at all. So leaving gains a shared machine nothing |
 | A relay ranked its uplinks anew for each uplink and each child that asks ahead, which was 5% of its time. It now does so once for a child, and does not copy what it has decoded | Kept. With the cheaper seals and signatures, a relay went from 1.22-1.28 to 1.08-1.17 times 0.6.0's cost |
 | Receivers with two uplinks got up to a third of their batches twice, as the link in use seemed slower than the idle one. While a node is late, rank its links alike | Second copies fell from 10,000 to 3,300. Not kept: an uplink that dribbles could then hold a late node for good |
-| The same, but allow each link only the time that frames have really waited at the node | Second copies of 2,667, 4,598, 2,923 and 1,780 became 2,239, 1,634, 1,842 and 1,589, and the slowest batch was no sooner. Two starved scenarios missed their limits. Taken back: see the commit "Blame no uplink for the time that its answers wait at this node" |
+| The same, but allow each link only the time that frames have really waited at the node | Second copies of 2,667, 4,598, 2,923 and 1,780 became 2,239, 1,634, 1,842 and 1,589, and the slowest batch was no sooner. Two starved scenarios missed their limits. Built in 659aa537, and taken back |
 
 With the receivers' cheaper records too, the last of those builds had a slowest batch of 2.5 and 2.3 s, against 1.3 and 1.7. **So the gap is smaller, and not shown to be closed.** A profile-guided build was not tried on this mesh, nor was the tenth itself run again.
