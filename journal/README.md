@@ -128,8 +128,8 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [badges](badges.md): A batch names its addressees by badges. A fork cannot give a command to another substation.
 - [large-groups](large-groups.md): A large group is named by a hash of its badges. That holds for groups of any size.
 - [denials](denials.md): Keepers deny that an expired batch was a receiver's. Others' batches give no false gap.
+- [addressed-only](addressed-only.md): A receiver takes only what is addressed to it. Signed counts show that it has missed nothing, where back links would have needed three more mechanisms.
 - [own-accounts](own-accounts.md): How a receiver that is sent only its own batches knows that it has missed none.
-- [addressed-only](addressed-only.md): A receiver that takes only what is addressed to it. None of it is built.
 - [receipts](receipts.md): Receipts come back when a publisher asks. A publisher learns which substations have a command.
 - [stated-receipts](stated-receipts.md): A consumer states what it took. A false "confirmed" had come 15 times in 34.
 - [replies](replies.md): Replies stay at the receiver until a writer asks. They survive a failover, with nothing to acknowledge.

@@ -1,83 +1,135 @@
 # A receiver that takes only what is addressed to it
 
-**This is a design. None of it is built,** and its figures are arithmetic. It rests on [signed copies](signed-copies.md) and [denials](denials.md), which are.
+This entry has the design as a whole, and what the log signs for it. Two more have the other parts: [what a parent sends](extracts.md), and [how the receiver keeps its accounts](own-accounts.md). All rest on [signed copies](signed-copies.md) and [denials](denials.md).
 
 ## The problem
 
-Every receiver gets every batch. On 0.6.0, 20 full batches a second for other substations filled both 2 Mbit/s lines of one substation, and 1 of its own 30 commands was fresh. With `addressed_only = true`, others' batches should cost it under 20 kbit/s, even at 2,000 a second over 900 names.
+Every receiver got every batch. On 0.6.0, 20 full batches a second for other substations filled both 2 Mbit/s lines of one substation, and 1 of its own 30 commands was fresh. With `addressed_only = true`, others' batches should cost it under 20 kbit/s, even at 2,000 a second over 900 names.
 
-The hard part is the second promise. The receiver must know that it has missed nothing, from signatures of the log alone, and as soon as it would today.
+Picking out its batches is easy. The hard part is the second promise. The receiver must know that it has missed nothing, from the log's signatures alone, with no round trip before a delivery.
 
 ## Options
 
-| how it knows | cost for others' batches | verdict |
+An *own* batch is one whose addressees hold the receiver, or everyone. Only the last option was built, so the other costs are arithmetic.
+
+| how it knows | what others' batches cost it | verdict |
 | --- | --- | --- |
-| It gets every header. | 100 B each, so 1.6 Mbit/s at 2,000 a second | Too much. |
-| It asks for a denial before each delivery. | none | A round trip to the keepers for each command, and a signature for each receiver. Kept as the fallback. |
-| Heartbeats hold a Merkle root over each badge's last number. | a path of 320 B for each heartbeat | Every relay must rebuild the table, and one that has restarted cannot. |
-| **Each batch links to the last for the same addressees, and heartbeats say who has had any.** | 113 B a second for 900 receivers | Chosen. |
+| It gets every header. | 1.6 Mbit/s at 2,000 a second | Too much. |
+| It asks a keeper before each delivery. | nothing | A round trip for each command, and a signature for each receiver. It is the fallback. |
+| Heartbeats hold a Merkle root over each receiver's last number. | 320 B a heartbeat | Every relay must rebuild the table, and one that has restarted cannot. |
+| Each batch links back to the last for the same addressees, and heartbeats have a bit for each receiver. | 113 B a second | The first design, in fifteen rules. See below. |
+| **Headers and heartbeats count each receiver's own batches.** | 540 B a second | Built. |
 
-## Rules
+### Why not back links
 
-An *audience* is a badge, a large set's hash, or everyone, as in the keepers' address index. A receiver's audiences are its badge, everyone, and the sets that hold it. An *own* batch is one for any of those. All of this needs format 7, and a stream has it only while one of its receivers is `addressed_only`.
+A link is perfect for a batch to one receiver. Every other case needed a mechanism of its own, and three stayed open:
 
-The writer:
+- A batch for everyone has no room for 900 links. A map of who has lately had a batch does not say which batch, so the command would have waited for the next heartbeat.
+- A link for a large group may lead to another group's batch, whose entry must then be fetched.
+- A heartbeat's bit needs the last number too, and so a Merkle tree whose leaves relays must get.
 
-- **A1.** It keeps the last number of each audience in memory, from a number `since` on. A new writer starts empty, with `since` at its first number. A batch costs it time for its listed badges alone, however large its group.
-- **A2.** A batch's signed entry has its *back links*: for each listed badge, the last number that was for that badge; the last for everyone; and the last for any large set. Each is a distance, and one that would pass `since` stops there.
-- **A3.** A batch for everyone or for a large set has no room for 900 links. It has a *recent map* instead: the receivers that have had a batch of their own since the last digest (A4), and that digest's number.
-- **A4.** Once a second the writer signs a *digest* with its heartbeat: a range of numbers, a bit for each `addressed_only` receiver that had an own batch in it, and the topology's version that gives the bits their meaning. Ranges abut, so a dropped digest leaves a visible hole. For each set bit it also gives the last such number, in a Merkle tree whose root it signs.
-- **A5.** The heartbeat after a last flight carries a digest too, so a lost last command is noticed after 20 ms, as today.
+Links would also have changed every batch's entry, in headers, bundles and attestations.
 
-The receiver:
+What I had missed is that the receiver need not be told *which* numbers are its own. It can check each batch that it is given. It only needs to know *how many* there are, and a count takes a few bits where a number takes a few bytes. A count modulo something would be smaller still, but a liar could then omit just that many.
 
-- **A6.** It keeps the runs that are *accounted for*: own batches that it holds, and runs that a back link, a clear bit or a denial shows to be others'. It delivers an own batch only when all before it is accounted for. This one rule is the second promise.
-- **A7.** Whatever a signature shows to exist and nothing accounts for is a hole. It states that in a cursor, marked `own`. A parent answers with the own batches in it and their links, and leaves the rest to a denial.
-- **A8.** A link that stops at `since`, a change of groups and a long cut all end in one question for a denial. No other case is needed.
-- **A9.** A run of others' batches has no history until the next own batch or heartbeat gives one. So it cannot check that one batch follows another. It takes the header's `epoch` and the voids, and a digest's history at its end. **This is the weak point:** see below.
-- **A10.** It is `behind` by its own holes alone. Its receipts speak of runs that are accounted for.
+The price is that a short count does not say what to fetch. So a batch that both lines lose takes a round trip to a keeper more than it would with links.
 
-The relays and the plan:
+## The rules
 
-- **A11.** The plan gives it two feeds of copies, whatever its lines' width. With one uplink it gets a feed of coded copies: each own generation's n packets in `Body::Short`'s form, so that errors within t are corrected with no round trip.
-- **A12.** A parent sends only generations with an own batch. Of a bundle it sends only the own records, each with its path to the bundle's root, as an attestation has. It signs the hashes that it sends.
-- **A13.** It sends such a child one heartbeat a second, and each that has the child's bit set. A busy stream's ten a second would take 25 kbit/s.
-- **A14.** A link is charged with withholding by own batches alone, which digests count.
-- **A15.** The plan prices the last hop by the receiver's `addressed_rate` and `addressed_bytes`, and leaves it out of the stream's fullest link. So its line caps nothing, and a file for a substation on fibre goes at once.
+1. **Counts** say: "from this number to the end of this flight or extent, this receiver has exactly so many own batches". They also give the log's history at their start.
+2. A flight's header has counts for each `addressed_only` receiver that the flight addresses, over the last two to three seconds. So a command proves by itself that none before it is missing, even if a heartbeat or two were lost.
+3. One heartbeat a second, and every fresh head, has counts for all of them. Other heartbeats have them for those with news, and a relay passes one only to those. Such a heartbeat follows a batch by 20 to 120 ms.
+4. Counts lie within one writer's epoch, and name their receivers by places in a *roster*, whose hash they carry. A new writer or a new roster starts them empty. They count batches as those were signed, so a change of groups is no case at all.
+5. If counts are met, the other numbers in their range are others'. Whatever else a signature shows to exist goes to a keeper as a question, and what the denial leaves open is fetched by number. Failovers, cuts, restarts, rosters that differ and counts that are too long all end there.
 
-## Shapes
+Rule 5 also left repair as it was. The first design had parents pick the own batches out of a hole, for which a relay would have fetched the whole hole.
 
-```rust
-// topology: Extensions::addressed_only: BTreeMap<NodeId, OwnRate>
-struct OwnRate { batches_a_second: u32, bytes: u32 }
+A stream with no such receiver signs no counts, and its keepers hold no further list.
 
-// wire::flight: beside `Addressees` in a batch's entry, so under the header's signature or the bundle's root.
-struct BackLinks { since: u64, everyone: u64, any_set: u64, badges: Vec<u64>, recent: Option<RecentMap> }
-struct RecentMap { from: Seq, version: u64, bits: Bytes }
+## What counts cost
 
-// order::heads: HeadTail::digest
-struct Digest { seqs: Range<Seq>, version: u64, bits: Bytes, lasts: Hash }
+They are runs of receivers with equal counts, in Elias gamma codes. A busy receiver takes about 5 bits, and a group that is listed together hardly more than one receiver. Counts over 8 KB are left out, which takes more than 9,000 busy receivers.
 
-// evidence::PlainCopy gains records of bundles; order::message::Hole gains `own: bool`.
-struct OwnRecord { generation: u8, inclusion: Inclusion, payload: Bytes }
-```
+These are kbit/s into an idle substation with a subscriber, on both its lines together. They are simulated, beside 2,000 batches a second for 900 others (`sim/tests/mesh/others_batches.rs`).
 
-## To settle first
+| step | with no batch | beside the others' | their cost |
+| --- | --- | --- | --- |
+| as first built (497b645e): every head has counts over two or three seconds | 16.0 | 52.5 | 36.6 |
+| counts over 128 B are not repeated in later heads | 16.0 | 36.8 | 20.8 |
+| heartbeats with such counts go once, as reliable messages | 16.0 | 24.8 | 8.8 |
+| all heads to such a receiver do | 13.2 | 22.9 | 9.7 |
 
-1. **Large sets between own batches.** `any_set` may point at another group's batch. The parent then sends that batch's entry without its bytes, about 400 B, whose own links lead on. If groups are busy, that passes 20 kbit/s. The other way is for the writer to keep a last number for each of the few `addressed_only` members of a set, which costs it time in their number.
-2. **A set bit in a recent map** says that there was an own batch, and not which was the last. The receiver would wait for the next digest. Signing a digest with every batch for everyone removes A3, at the price of a tree over the receivers that have been addressed since.
-3. **Numbers used twice (A9).** A full receiver notices a fork at its next batch. This one would not, unless each back link also carries 4 B of the linked batch's history. I would pay that.
-4. **The store** holds whole generations, and `Batch` points into one. A record of a bundle needs a second kind of holding, in the receiver's store and in the ring to its clients.
-5. **Denials are bounded,** at 8,192 holes, which is enough for alarms and not for delivery. For batches that it keeps, a keeper must answer exactly: from its index's slots within the retention time, and from its checkpoints beyond.
+Those batches had 100 B. With 48,000 B the last row is 13.2 and 22.8.
 
-## Three people
+My arithmetic for the first row had been 15. I did not know that a link sends soft state twice. With long counts that are not repeated, a heartbeat that is lost on all lines costs a denial.
 
-| who | files | first test |
+The counts are 540 B where their entropy is 290 B. A Rice code for each place would take about 320 B, but it is worse for few receivers or a large group, so there would be two codes. That would save 3.5 kbit/s, and the target was met without it.
+
+## Exact denials
+
+The [address index](denials.md#where-it-is-not-exact) forgets what lies between a receiver's own batches once it has 8,192 holes. For a gap that is a false alarm. Here the receiver would fetch it all.
+
+| option | why or why not |
+| --- | --- |
+| Raise the index's bound. | Every checkpoint holds it. |
+| Keep a chain of small indexes in memory. | 33 to 115 B for each batch, as each has a map of all badges. |
+| Read the segments' checkpoints for each question. | Exact for all that is kept, even after a restart. But it puts disk reads behind questions that any relay can ask. |
+| **List a tag for each number, in memory, and scan it.** | Built. It takes 8 B a batch, and 10 MB at most. Tags that collide only leave a number open. |
+
+The list holds the last million batches, which is all that a log keeps by default, up to 1,700 batches a second. It also has each flight's history, so a denial shows a fork as exactly as the next batch would.
+
+A keeper that restarts can list only what its checkpoints still do, which may be just the last 35 s. If it would have to leave more than 64 numbers open by guess, it stays silent until the asker has tried every keeper. With two of three keepers restarted, a receiver then fetches its 60 batches, where it fetched 1,181.
+My first three versions of that test passed without the rule, as so small a log was reloaded whole.
+
+**The limit.** If all keepers have restarted since a receiver went away, or the list has overflowed, and the index is full too, the receiver fetches others' batches from that stretch. That is right, and on a narrow line it is slow, until they expire.
+
+## Upkeep on a narrow line
+
+With the feed gone, the largest things on the line were the mesh's own: topologies, plans and proofs. All three grow with the mesh, and all went at the highest priority.
+
+- An `addressed_only` receiver needs none of them to deliver, so its links carry them last. On lines of 64 kbit/s, a new topology with 600 more receivers held a command up for 1.27 s, and now for 0.58 s. A hello no longer brings a second copy while the first is on its way.
+- No receiver needs a proof to deliver. With 900 ordinary substations on 2 Mbit/s lines, a relay's death alone gave a p99.9 of 39 ms, and a liar alone 119 ms. I had expected the death to be the trouble. But the proof of the lie went down both of every substation's lines ahead of its commands. On lines under 10 Mbit/s it now goes last, and the run with both faults has 56 ms.
+
+## Results
+
+On real processes, one substation has two lines, and another on fibre is sent 20 batches of 48,000 B a second. The host was busy, and all nodes shared two cores.
+
+| case | 0.6.0 | now |
 | --- | --- | --- |
-| the log | `topology` and `inventory` (the key and the column); `wire/src/flight` (`BackLinks`); a new `log/src/writer/back_links.rs`; `order/src/heads` (digests, A13); exact denials in `log/src/address_index.rs` | For random logs, writers' deaths and changes of groups, the links and digests account for just the others' numbers. |
-| the way down | `plan/src/{tariff.rs,layout/copies.rs}` (A11, A15); `evidence/src/plain.rs`; `carry/src/{outlet.rs,mixer/transit.rs,collector/copies.rs,tally.rs}`; `order/src/repair/parent` (A7) | Others' batches cost a narrow line nothing, and a false record names its signer. |
-| the receiver | `order/src/receiver` (A6 to A10, in `others.rs` and `denials.rs`), its store and ring; `receipts`; the lab's addressed traffic, its liar that omits single commands, and its checker; the manual's page on lines | A relay that omits any one command, or any one digest, is found out within a heartbeat. |
+| its command a second, on 2 Mbit/s | 1 of 30 fresh | all 30, in 22 to 50 ms |
+| the same on 64 kbit/s | 2.1 s late | all 30, in 120 to 355 ms |
+| the first fresh command after a cut of 90 s, on 2 Mbit/s | 63 s | 0.8 s |
+| the same on 64 kbit/s, where the 90 commands from the cut must cross first | | 6.4 s |
+| a file of 150 KB to the other, on a stream of small commands | 35 s | 0.07 s, and no command is stale |
 
-The first two can start at once if the shapes above land first. The third can begin with the fallback alone (A7, A8), which is correct and slow, and then take links and digests as they come.
+In the first case we allowed its lines 200 B for each of the others' batches, which is 32 kbit/s with its own commands and all upkeep. That took three steps:
 
-The comparison with NATS on the same lines, and the mesh of 9,000 substations, come last.
+| step | B a batch |
+| --- | --- |
+| all parts as first built | 281 |
+| heads go once | 233 |
+| [smaller extracts](extracts.md) | 203 |
+| the line's MTU is probed every 10 s, and not every 5 | 188 to 190 |
+
+The last step means that a path which shrinks is found after two minutes, and not one. I also thought of leaving out the heartbeat after a command that the relay has pushed. That would save 27 B more, but a command that is lost on a sole line would then be noticed up to a second later.
+
+### Thousands of substations
+
+These are simulated: 100 commands a second for 2 s, two lines of 2 Mbit/s to each substation, 1% loss, a liar and a relay's death. Each figure is one seed's p99.9 at the worst receiver, in ms. The target was 100 with 9,000.
+
+| receivers, and whom the commands are for | 900 | 3,000 | 9,000 |
+| --- | --- | --- | --- |
+| `addressed_only`, each for one of them | 42 | | 44 |
+| `addressed_only`, all for everyone | 62 | | |
+| ordinary, all for everyone | 56 | **320** | **3,667** |
+| the same, with 3 s of quiet before the load | | 77 | |
+
+**With ordinary receivers the target is missed.** Each needs the plan before it can take a copy, and the plan takes 39 B for each substation: 354 KB with 9,000, which is 1.4 s of a line. The load begins 0.25 s after the receivers first hear the source, so the first plan is still on its way, and 70% of the commands came by repair. The same would happen to one such receiver whenever its links come up anew.
+
+The cure is to send a receiver only its own part of the plan, under a Merkle root. That changes how plans are signed and what proofs hold, and is not built. An `addressed_only` receiver delivers with no plan, but is still sent it, and each proof holds one too. With 9,000 that came to 1.7 MB in the background for the worst of them, which matters on a metered line.
+
+## Tests
+
+`sim/tests/mesh/own_counts.rs` publishes at random to single stations, small and large groups and everyone. Meanwhile writers and keepers die, groups and the roster change, and all disks are put back. It checks every count and denial that was signed against the log as a full receiver read it, in the history that each names.
+
+The fuzzers have a second recording, with such receivers, and a relay that garbles and signs all it sends them.

@@ -17,4 +17,4 @@ The commits below are ancestors of main, but **none of their changes is in its f
 
 The work on stalls also found, on the link's rig, that a link which declares far more than it has can keep a queue of up to 2.5 s. That is not mended. Its test is `stalls.rs` in f6d93e4e.
 
-These are designed, and not built: [a relay's hop](a-relays-hop.md), [a receiver's cost](receiver-cost.md), [one stream on several cores](one-stream-on-several-cores.md) and [receivers that take only their own](addressed-only.md).
+These are designed, and not built: [a relay's hop](a-relays-hop.md), [a receiver's cost](receiver-cost.md) and [one stream on several cores](one-stream-on-several-cores.md).
