@@ -150,6 +150,7 @@ impl Rig {
                     | Answer::History(_)
                     | Answer::Lease(_)
                     | Answer::Ties(_)
+                    | Answer::Awaited(_)
                     | Answer::Replied { .. }
                     | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
