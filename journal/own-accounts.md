@@ -29,6 +29,7 @@ If the numbers that are left in a run are as many as the own batches that it lac
 - **A receiver with no subscriber asked nothing.** After a cut or a failover, its `lag` then counted others' batches until they expired. It now asks, and still fetches nothing.
 - **Forgetting cost more than a question.** A check of real clients found a substation that caught up after a cut, stood still for 3 to 6 s at a time, and so lost four commands to expiry. Past 4,096 runs the accounts drop the lower half, with the history that each own batch follows. A denial brings the marks back, but not those histories, and a batch that the store already holds is never seen again. So the position could not step up to it.
   It now reads that history from the held batch. The test is `others_batches::it_goes_through_more_held_batches_than_its_accounts_remember`, in which only the first command came before.
+- **That was half of it.** In the rerun the substation crawled, at 40 commands a second. Once its held batches had expired, it asked about the numbers only up to the next that it held, as an ordinary receiver does. So each command took a denial, and relays admit 26 questions a second. It now asks about the whole expired stretch. In `and_as_quickly_if_they_have_expired_meanwhile`, 159 of 2,400 had come within a second, and now all do.
 - **Proof of a fork was thrown away.** A second reader (a model) saw that if a writer's memory is put back, two histories have one branch. The accounts noticed, forgot, and began again, and a position then passed by its branch. They now end every subscription from that number on.
 - **A command that was left out in mid-stream took 418 ms.** An ordinary receiver sees the next flight, and this one needs a heartbeat. At 10 flights a second the writer was neither busy nor idle, and beat once a second. It now beats after each flight for such a receiver, up to ten times a second.
 - **A backlog never grew urgent.** I ran 218 existing tests with every receiver made `addressed_only`. One showed a returning subscriber that lost 815 batches behind a full trunk, as its holes stayed in the class that gives way to the feed. They now rise as they near expiry, like any other receiver's.

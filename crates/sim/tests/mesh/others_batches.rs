@@ -27,6 +27,10 @@ struct Grid {
 
 impl Grid {
     fn new(rate: u32, batch_bytes: u32) -> Self {
+        Self::keeping(600, rate, batch_bytes)
+    }
+
+    fn keeping(keep_s: u32, rate: u32, batch_bytes: u32) -> Self {
         let mut sample = Sample::new().stream("s", &["r1", "r2"]).receiver("x", &["r1", "r2"]);
         let running = Vec::from_iter(sample.draft.nodes.iter().map(|node| node.name.clone()));
         for link in sample.draft.links.iter_mut().filter(|link| link.ends.contains(&"x".into())) {
@@ -39,7 +43,7 @@ impl Grid {
             .nodes
             .iter_mut()
             .for_each(|node| node.addressed_only = node.name.starts_with(['x', 'y']));
-        (sample.draft.format, sample.draft.streams[0].keep_s) = (Some(Format::Seven), Some(600));
+        (sample.draft.format, sample.draft.streams[0].keep_s) = (Some(Format::Seven), Some(keep_s));
         (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (rate, batch_bytes);
         let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(machine)));
         for name in running {
@@ -170,7 +174,16 @@ fn after_a_long_absence_it_fetches_just_its_own_even_if_two_keepers_have_restart
 
 #[test]
 fn it_goes_through_more_held_batches_than_its_accounts_remember() {
-    let mut grid = Grid::new(200, 20);
+    read_held_batches(600);
+}
+
+#[test]
+fn and_as_quickly_if_they_have_expired_meanwhile() {
+    read_held_batches(0);
+}
+
+fn read_held_batches(keep_s: u32) {
+    let mut grid = Grid::keeping(keep_s, 200, 20);
     let (x, from) = (grid.id("x"), Start::At(1));
     grid.world.request(x, STREAM, Request::Unsubscribe { ticket: 0 });
     grid.world.request(x, STREAM, Request::Subscribe { ticket: 0, from, credit: 0, timely: false });
@@ -182,6 +195,7 @@ fn it_goes_through_more_held_batches_than_its_accounts_remember() {
         grid.offer("y0".into(), 20);
         grid.wait(Duration::from_millis(8));
     }
+    grid.wait(Duration::from_secs(15));
     grid.world.request(x, STREAM, Request::Credit { ticket: 0, credit: u32::MAX });
     grid.wait(Duration::from_secs(1));
     assert!(grid.delivered == own, "{} of {} came", grid.delivered.len(), own.len());

@@ -146,13 +146,15 @@ impl Subscription {
                     break;
                 } else if cause == GapCause::Expired {
                     let may_pass = others.let_pass(seqs.start, self.position.history);
+                    // An `addressed_only` receiver may hold thousands of its own beyond these, and asks about all at once.
+                    let asked = seqs.start..if others.accounts.is_some() { end } else { seqs.end };
                     let passed = others.end_of_run(seqs.start).filter(|_| may_pass);
                     if let Some(next) = passed.map(|next| next.min(seqs.end)) {
                         self.position.passed = Some(seqs.start);
                         let at_end = head.history.filter(|_| next == head.extent.next);
                         self.move_to(next, at_end.unwrap_or_else(|| others.history_at(next)), out.now);
                         continue;
-                    } else if others.denials.awaits(&seqs, may_pass, out.now) {
+                    } else if others.denials.awaits(&asked, may_pass, out.now) {
                         break;
                     }
                     seqs.end = others.next_run(seqs.start).filter(|_| may_pass).unwrap_or(end).min(seqs.end);
