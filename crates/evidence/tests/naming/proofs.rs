@@ -74,7 +74,7 @@ fn tamper(proof: &mut Proof, other: &Proof, rng: &mut ChaCha8Rng) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 3, ..ProptestConfig::default() })]
 
     #[test]
     fn nothing_that_an_honest_relay_ever_signed_can_be_made_to_convict_it(seed: u64) {

@@ -32,6 +32,9 @@ fn any_lie(rng: &mut ChaCha8Rng) -> Act {
 }
 
 proptest! {
+    // The cases are shared among four formats.
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 4 / 3, ..ProptestConfig::default() })]
+
     #[test]
     fn no_honest_relay_is_named_and_some_liar_is(seed: u64) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
