@@ -119,6 +119,11 @@ impl Inbound {
         }
     }
 
+    /// Whether it did so within the least time that a child waits.
+    pub fn has_just_heard(&self, link: LinkId, now: Time) -> bool {
+        self.parents.get(&link).is_some_and(|it| now + LEASE < it.offers_until + Feed::GRACE)
+    }
+
     /// A link has gone down. What was said in one session does not hold in the next.
     pub fn forget(&mut self, link: LinkId) {
         self.parents.entry(link).and_modify(|it| *it = Parent { resumed: it.resumed, ..Parent::default() });
