@@ -147,6 +147,9 @@ impl Inbound {
         // While this node is late itself, so is every way to it.
         if out.load < Load::Late || patience.first.is_zero() || parent.state != State::Planned {
             parent.calls.notice(flights, patience, out.now);
+            if matches!(parent.state(out.now), State::Detour { .. }) && self.reached < self.missed {
+                parent.calls.hurry(out.now);
+            }
         }
     }
 
@@ -181,6 +184,10 @@ impl Inbound {
             parent.tell(link, State::Planned, out);
         } else if !has && !is_covered && (was_called || is_detour) {
             parent.tell(link, State::Detour { told: now }, out);
+            // The parent will send new flights unasked. Those that it has offered meanwhile must not trail them.
+            if was_called && self.reached < end {
+                parent.calls.hurry(now);
+            }
             let due = now + parent.calls.patience.first.max(Feed::GRACE);
             self.missed = self.missed.max(if was_called { end } else { 0 });
             self.time_out(now);
