@@ -11,7 +11,7 @@ scripts/where_the_time_goes.py run
 
 **Every time here is dilated, 1,912 times on average, at a charge of 0.5, and none stands for real time.** It is the better of two runs of seed 1, with 0.25 s of load, on four of the host's threads for 11 minutes. 0.51% of the timers were late. The machines are as in [the first table](#the-first-table).
 
-**The build is not main's.** It has the new flow control and a cheaper lab liar, which main has. It also has two changes that wait outside main, with `journal/node-loads.md`: plans that spread children over nodes, and links that are dealt to sending threads as they become busy. We ran none of these four alone on the whole grid, so we cannot say what each gained.
+**The build was a branch's.** It has the new flow control and a cheaper lab liar. It also has early forms of [two changes](node-loads.md) that main got later: plans that spread children over nodes, and links that are dealt to sending threads as they become busy. We ran none of these four alone on the whole grid, so we cannot say what each gained.
 
 All 2,700,000 deliveries were exact, decoding corrected 193,072 of them, and none came by repair. **The worst receiver's p99.9 was 54 ms,** where the first table has 1,122 and the target is 50. All nodes together used 1,642 cores. The mesh was empty for about the first eighth of the load, so a steady state takes about 1,850.
 
@@ -65,7 +65,7 @@ We do not know how much of this is the host's doing. **So 54 ms is the better of
 
 **Memory.** The run took about 62 GB at its height. Under load a receiver held 37 MB of its own and a relay about 200, which is near the shares that they declare. So 2 s should take 80 to 90 GB. **We have not run that,** as it needs an idle host for about a quarter of an hour.
 
-**A death,** on a quarter of the grid and dilated 400 times: 11 receivers waited up to 540 ms, and the rest about 40. Each of the 11 had two uplinks, the dead relay and the quarantined liar, which has no dormant feeds. They lived on its repairs until the new plan, which came after 268 ms. Finding the link down took 214 of those. This is probably the stall that the prototype saw, and it is open.
+**A death,** on a quarter of the grid and dilated 400 times: 11 receivers waited up to 540 ms, and the rest about 40. Each of the 11 had two uplinks, the dead relay and the quarantined liar, which has no dormant feeds. They lived on its repairs until the new plan, which came after 268 ms. Finding the link down took 214 of those. This is probably the stall that the prototype saw, and [it is followed up elsewhere](death-in-the-grid.md).
 
 ## The first table
 

@@ -114,7 +114,6 @@ impl<O: Clone> Worker<O> {
                             None => self.ports.send(link, lane, priority, frames, host),
                             Some(sender) => {
                                 let (count, bytes) = (frames.len(), frames.iter().map(|it| it.len()).sum());
-                                let bytes = self.senders.share_of(bytes, sender);
                                 if !host.offer(
                                     sender,
                                     Mail::Frames(link, lane, priority, frames),

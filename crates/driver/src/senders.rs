@@ -72,11 +72,6 @@ impl Senders {
         self.busy.iter().filter(|it| it.1 == sender).count()
     }
 
-    /// What so many bytes for one link add to a sender's memory. Its links get the same flights, and share their bytes.
-    pub fn share_of(&self, bytes: usize, sender: usize) -> usize {
-        bytes / self.links(Some(sender)).max(1)
-    }
-
     fn least_busy(&self, is_urgent: bool) -> Option<usize> {
         let Team { sharers, own_work, kept, kept_if_urgent, .. } = &self.team;
         let (own, best) = (self.links(None), self.least_loaded()?);
@@ -111,13 +106,6 @@ mod tests {
             "in order behind the others"
         );
         assert_eq!(senders.pick(LinkId(8), 1, || false, Time(300_000)), None);
-    }
-
-    #[test]
-    fn a_flight_weighs_on_a_senders_mail_once_for_all_its_links() {
-        let mut senders = senders(&[1, 2], 1);
-        assert_eq!(deal(&mut senders, &[1, 2, 3, 4], 0), [0, 1, 2, 1]);
-        assert_eq!([1, 2].map(|sender| senders.share_of(1000, sender)), [500, 1000]);
     }
 
     #[test]

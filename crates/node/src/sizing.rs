@@ -92,6 +92,7 @@ pub(crate) fn mail_budgets(
     let (role, mail) = (mesh.nodes[&node].role, mesh.allowance(node, Buffer::Mail));
     let mut budgets = [0; Class::COUNT];
     for (class, allowance) in [
+        // Senders count a flight once for each link, though all of them hold the same bytes.
         (Class::Frames, if worker == 0 { mail / 4 } else { mail }),
         // All messages pass worker 0.
         (Class::Messages, if worker == 0 { mail / 4 } else { mail / 4 / workers }),

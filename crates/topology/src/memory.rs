@@ -43,13 +43,13 @@ impl Buffer {
         let [source, keeper, relay, receiver, monitor] = match self {
             Self::Store => [30, 0, 10, 18, 0],
             Self::Backlog => [10, 30, 12, 16, 30],
-            Self::Mail => [15, 20, 6, 6, 20],
+            Self::Mail => [15, 20, 10, 6, 20],
             Self::Early => [0, 0, 6, 8, 0],
-            Self::Flights => [0, 0, 10, 18, 0],
+            Self::Flights => [0, 0, 12, 18, 0],
             Self::Decoded => [0, 0, 0, 6, 0],
             Self::Audits => [0, 0, 0, 6, 0],
             Self::Evidence => [0, 0, 14, 0, 0],
-            Self::Offers => [10, 0, 16, 0, 0],
+            Self::Offers => [10, 0, 10, 0, 0],
             Self::Links => [15, 30, 6, 2, 30],
         };
         match role {

@@ -31,11 +31,6 @@ impl Calls {
         }
     }
 
-    /// Waits no longer for the usual feeds to bring the flights that have not been called for.
-    pub fn hurry(&mut self, now: Time) {
-        self.wanted.values_mut().filter(|(_, round)| *round == 0).for_each(|(due, _)| *due = now.min(*due));
-    }
-
     pub fn has_called(&self, end: Seq) -> bool {
         matches!(self.wanted.get(&end), Some((_, 1..)))
     }

@@ -119,11 +119,6 @@ impl Inbound {
         }
     }
 
-    /// Whether it did so within the least time that a child waits.
-    pub fn has_just_heard(&self, link: LinkId, now: Time) -> bool {
-        self.parents.get(&link).is_some_and(|it| now + LEASE < it.offers_until + Feed::GRACE)
-    }
-
     /// A link has gone down. What was said in one session does not hold in the next.
     pub fn forget(&mut self, link: LinkId) {
         self.parents.entry(link).and_modify(|it| *it = Parent { resumed: it.resumed, ..Parent::default() });
@@ -147,9 +142,6 @@ impl Inbound {
         // While this node is late itself, so is every way to it.
         if out.load < Load::Late || patience.first.is_zero() || parent.state != State::Planned {
             parent.calls.notice(flights, patience, out.now);
-            if matches!(parent.state(out.now), State::Detour { .. }) && self.reached < self.missed {
-                parent.calls.hurry(out.now);
-            }
         }
     }
 
@@ -184,10 +176,6 @@ impl Inbound {
             parent.tell(link, State::Planned, out);
         } else if !has && !is_covered && (was_called || is_detour) {
             parent.tell(link, State::Detour { told: now }, out);
-            // The parent will send new flights unasked. Those that it has offered meanwhile must not trail them.
-            if was_called && self.reached < end {
-                parent.calls.hurry(now);
-            }
             let due = now + parent.calls.patience.first.max(Feed::GRACE);
             self.missed = self.missed.max(if was_called { end } else { 0 });
             self.time_out(now);

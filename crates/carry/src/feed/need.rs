@@ -39,10 +39,10 @@ impl Dormant {
     ) -> Self {
         let first = |feeds: &[Feed]| Feed::usual(feeds).next().map(|feed| feed.parent);
         let parent = |&id: &StageId| first(&plan.stage(id)?.feeds).filter(|&parent| parent < id);
-        // A stage that decodes starts a new trail, which tells those below it nothing of those above.
+        // A stage that decodes starts a new trail, which says nothing of those above it.
         let mixes = |id: &&StageId| plan.stage(**id).is_some_and(|it| it.need != Stage::DECODE);
         let cited = |id: &StageId| Some(id).filter(mixes).and_then(parent);
-        let above = Vec::from_iter(successors(parent(&feed.parent), cited));
+        let above = Vec::from_iter(successors(cited(&feed.parent), cited));
         let uplink = || {
             let receiver = mesh.neighbour(plan.stage(feed.parent)?.node, feed.link?)?.node;
             first(&plan.sink(receiver)?.feeds)

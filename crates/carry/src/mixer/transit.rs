@@ -1,10 +1,10 @@
 //! One flight on its way through a relay.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_evidence::{Emitter, Flaw, PlainCopy, Sent, Tainted, Terms};
-use rankcast_plan::{Feed, StageId};
+use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Generation, Outbox, Seq, Time};
 
@@ -40,25 +40,6 @@ pub struct Relay<'a> {
     pub feeds: &'a mut Inbound,
     pub noticed: &'a mut Noticed,
     pub out: &'a mut Outbox,
-}
-
-impl Relay<'_> {
-    /// A stage's dormant children, with their need of a flight that came by this trail. A standby, which `decodes`, hurries
-    /// them only while its usual feeds are silent. Behind feeds that are merely late, second copies would add to the load.
-    fn dormant<'a>(
-        &self,
-        route: &Route,
-        stage: &'a OwnStage,
-        decodes: bool,
-        trail: &[StageId],
-    ) -> Vec<(&'a Feed, Need)> {
-        let mut children = self.outlet.dormant(stage, trail);
-        let mut usual = Feed::usual(&route.feeds[stage.feeds.clone()]).filter_map(|feed| feed.link);
-        if decodes && usual.any(|link| self.feeds.has_just_heard(link, self.out.now)) {
-            children.iter_mut().for_each(|(_, need)| *need = Need::Unlikely);
-        }
-        children
-    }
 }
 
 #[derive(Debug)]
@@ -215,7 +196,7 @@ impl Transit {
             return;
         };
         let trail = Vec::from_iter(voucher.stages().chain([stage.id]));
-        let children = relay.dormant(&self.route, stage, self.terms.decodes(stage.id), &trail);
+        let children = relay.outlet.dormant(stage, &trail);
         let children = children.iter().filter_map(|&(feed, need)| Some((feed.link?, need)));
         let (children, end) = (children.filter(|(link, _)| !relay.down.contains(link)), header.seqs().end);
         let is_wanted =
@@ -304,11 +285,7 @@ impl Transit {
             {
                 fed.extend(present);
             }
-            let mut trail = Cow::from(emitted.emission.stages());
-            if self.terms.decodes(plan.id) && !plan.dormant.is_empty() {
-                trail.to_mut().extend(self.vetting.iter().flat_map(Vetting::stages));
-            }
-            let mut dormant = relay.dormant(&route, plan, self.terms.decodes(plan.id), &trail);
+            let mut dormant = relay.outlet.dormant(plan, emitted.emission.stages());
             dormant.retain(|(child, _)| child.link.is_some_and(|link| !relay.down.contains(&link)));
             relay.outlet.send(&self.terms, fed, dormant, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);

@@ -45,11 +45,6 @@ impl Vetting {
         &self.admitted
     }
 
-    /// The stages that the admitted parcels have been through.
-    pub fn stages(&self) -> impl Iterator<Item = StageId> {
-        self.verdicts.iter().filter_map(|(_, verdict)| verdict.as_ref().ok()).flat_map(Voucher::stages)
-    }
-
     pub fn held_bytes(&self) -> usize {
         self.admitted.iter().map(Bytes::len).sum()
     }

@@ -100,7 +100,6 @@ impl Source {
         let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
         let leeway = Leeway::of(drafts, &self.me.mesh);
         let (room, largest_flight) = (Room::of(drafts, &self.me.mesh), largest.unwrap_or(1));
-        let has_detours = drafts.iter().all(|draft| draft.extensions.detour_ms > 0);
         let mut signed = Vec::new();
         for draft in drafts {
             let draft = draft.packed();
@@ -109,7 +108,7 @@ impl Source {
             self.plans.publish(BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
-            let rota = Rota { dealer, room, largest_flight, leeway, has_detours };
+            let rota = Rota { dealer, room, largest_flight, leeway };
             self.changeover.offer(rota, (self.me.node, epoch), &self.me.mesh, out.now);
         }
     }
