@@ -3,7 +3,7 @@
 **Target.** No batch of `scenarios/bench/whole-grid-death.toml` takes over 75 ms. **It is missed.** On a quarter of the grid, the best run's slowest batch took 287 ms, and 34 of 225 receivers had one over 75.
 Every delivery was exact in every run. The whole grid has not been run with a death.
 
-**None of this entry's mends is in the product.** They change timing, and were ready too late for the sweeps of seeds that such a change needs. The product is the first row of [the runs](#the-runs). The mends lie in the history, just before the commit "Take back the mends for a death in the grid until they are swept".
+**This entry's mends are not in the product,** which has only [another form](#in-the-simulator) of the one for standbys. They change timing, and were ready too late for the sweeps of seeds that such a change needs. The product is the first row of [the runs](#the-runs). The mends lie in the history, just before the commit "Take back the mends for a death in the grid until they are swept".
 
 All times here are dilated, 320 to 380 times and at a charge of 0.5, unless they are the simulator's. The quarter has 40 relays and 225 receivers at the full 12,000 batches a second, on seed 1.
 
@@ -49,6 +49,8 @@ These repeat exactly, so each is one change's own gain.
 | a standby always hurries its children | 46 | 0 | 1.91, where 1.9 is allowed |
 | only once its usual feed has been silent for 10 ms | 53 | 1 | 1.77 |
 | the same, with calls at once | 52 | 1 | 1.71 |
+
+The product has a mend of the same cause that was made apart from these (c99fc81d), and was not in any run here.
 
 **Calls at once** took `relay-dies-among-busy-hosts` from 5 seeds of 12 over 50 ms to 2, and its slowest from 64 to 60. It still fails. There a lone batch lingers for 23 ms, its detour waits 10, and a relay with a fifth of a core answers in 18 more.
 
