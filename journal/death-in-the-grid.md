@@ -54,6 +54,16 @@ The product has a mend of the same cause that was made apart from these (c99fc81
 
 **Calls at once** took `relay-dies-among-busy-hosts` from 5 seeds of 12 over 50 ms to 2, and its slowest from 64 to 60. It still fails. There a lone batch lingers for 23 ms, its detour waits 10, and a relay with a fifth of a core answers in 18 more.
 
+## Other faults at the full load
+
+These are the product's, in the simulator only, on a tenth of the grid (16 relays and 90 receivers) for 0.6 s and on one seed. Every promise held in each, and every liar was named in 4 ms. But the mesh fell far behind, and we did not trace why.
+
+| fault | the slowest batch, ms | by repair |
+| --- | --- | --- |
+| sources of 200 to 4,000 a second, in clumps, and a liar | 1,760 | 36% |
+| two colluders at rank 5, so that 47,100 receptions were refused | 526 | 0.6% |
+| a writer's death with automatic failover, and a liar | 1,031 | 26% |
+
 ## What to try next
 
 - A hole's repair takes about 200 ms under this load, which turns every lost flight into a miss. Receivers also ask for several times as many batches as they end up lacking, just when relays are fullest.
