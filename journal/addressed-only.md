@@ -120,11 +120,11 @@ These are simulated: 100 commands a second for 2 s, two lines of 2 Mbit/s to eac
 | receivers, and whom the commands are for | 900 | 3,000 | 9,000 |
 | --- | --- | --- | --- |
 | `addressed_only`, each for one of them | 42 | | 44 |
-| `addressed_only`, all for everyone | 62 | | |
+| `addressed_only`, all for everyone | 62 | | 79 |
 | ordinary, all for everyone | 56 | **320** | **3,667** |
-| the same, with 3 s of quiet before the load | | 77 | |
+| the same, with 3 s of quiet before the load | | 77 | **251** |
 
-**With ordinary receivers the target is missed.** Each needs the plan before it can take a copy, and the plan takes 39 B for each substation: 354 KB with 9,000, which is 1.4 s of a line. The load begins 0.25 s after the receivers first hear the source, so the first plan is still on its way, and 70% of the commands came by repair. The same would happen to one such receiver whenever its links come up anew.
+**With ordinary receivers the target is missed.** Each needs the plan before it can take a copy, and the plan takes 39 B for each substation: 354 KB with 9,000, which is 1.4 s of a line. The load begins 0.25 s after the receivers first hear the source, so the first plan is still on its way, and 70% of the commands came by repair. The same would happen to one such receiver whenever its links come up anew. With time for that first plan, 9,000 still have 251 ms. I did not find why. Each new plan's delta, which has 2 KB with 900 substations, still goes ahead of their commands, and is my guess.
 
 The cure is to send a receiver only its own part of the plan, under a Merkle root. That changes how plans are signed and what proofs hold, and is not built. An `addressed_only` receiver delivers with no plan, but is still sent it, and each proof holds one too. With 9,000 that came to 1.7 MB in the background for the worst of them, which matters on a metered line.
 
