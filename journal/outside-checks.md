@@ -2,6 +2,61 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Toward 0.7.0: `addressed_only` receivers, under load
+
+A model that wrote none of the code ran the third judge on 15 real processes, with 1% loss. It had four cores of a machine with a load of 170 to 300.
+Without faults, those cores carried the nodes and 13 Python clients at 700 batches a second with a median delay of 27 ms. At 1,000 the median was 1.7 s. So the runs offer 400 to 700, and half to three quarters of the batches have 49,152 B.
+During faults the worst thread waited for a core for 30 to 67% of the time. Builds marked "near" were taken from a working copy.
+
+Three of the four receivers are `addressed_only`: two with two uplinks, and one with one. Sources have four threads, so that another thread can encode their flights. Keepers' links declare 10 Gbit/s, so that entries go as frames.
+The promises are those of [the table below](#toward-070), and these:
+
+| promise | judged by |
+| --- | --- |
+| A receiver gets each of its own batches or a notice, in order, and no other's. | every batch, pass and gap, against the addressees |
+| After `apply`, batches go by the new groups. | a group whose members change every few seconds. All readers, receipts and the history must fit one version that the batch can have gone by. |
+| No receipt comes from a receiver that is cut off. | the times of cuts and of waits |
+| A liar is named within 5 s of its 20th lie, and errors above t are reported. | the liar's own record of each lie, and nodes' events |
+| Memory is bounded. | each process's peak resident size |
+| A consumer resumes between what it flushed and what it acknowledged, and a deleted one is new. | 100 consumers of one receiver, which is killed about once a second |
+
+| build | run | seed | rate | acknowledged | delivered | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| near 0ec7751d | changes of groups and of `addressed_only`, writers' deaths, receivers' restarts and cuts, killed clients | 9101 | 700 | 33,806 | 126,469 | held, but see *ranges* below |
+| | *long cut*: sealed, short, a group of 42, crashes, changes of groups, and a cut of 47 s | 9102 | 600 | 30,019 | 145,363 | **4 owed batches were lost, with a notice** |
+| 3480d446 | long cut | 9102 | 400 | 18,694 | 96,557 | the same stalls, and no loss |
+| | a sole uplink lies within t, with `memory_mb` | 9104 | 700 | 31,483 | 110,458 | held |
+| | the same above t | 9106 | 700 | 16,798 | 66,484 | held |
+| | ordinary receivers, with `memory_mb`: crashes, failovers, liars within t and above | 9107 | 500 | 21,596 | 63,609 | held |
+| | plain gRPC and commands, on 23 nodes: crashes, snapshots, takeovers, liars | 9108 | 600 | 26,285 | 321,681 | held |
+| | *plots*: both of a receiver's relays omit or forge together, as groups change | 9109 | 500 | 24,999 | 105,374 | **a lag did not end** |
+| near fa37c37f | long cut | 9102 | 600 | 33,161 | 136,007 | **a lag did not end** |
+| | relays omit, drop, replay and exceed t, with failovers, restarts and changes of groups | 9105 | 500 | 25,247 | 103,848 | held |
+| near 5d8b208f | long cut | 9102 | 600 | 29,981 | 165,532 | held |
+| | *sleeper*: a consumer stops for 62 s, short | 1 | 500 | 14,997 | 20,552 | **a lag did not end** |
+| near 96eb6eb0 | sleeper | 1 | 500 | 14,998 | 28,025 | held |
+| | plots, beside that run on the same cores | 9109 | 500 | 22,097 | 86,801 | held, up to 38 s late |
+
+No run delivered wrong bytes or another's batch, skipped in silence, gave a false receipt or named an honest relay. A liar within t was named at most 0.44 s after its first lie, in five trials, and each of three liars above t brought `refused` events.
+No node took over 649 MB. With `memory_mb`, relays took up to 124 of 280 MB, receivers 105 of 112, and sources 189 of 400.
+
+Two bugs were found, both in [an `addressed_only` receiver's accounts](own-accounts.md). Both needed a subscriber that was thousands of its own batches behind, which no earlier test had.
+
+**A subscriber that was catching up stood still for 3 to 6 s at a time.** The accounts had forgotten the history that a held batch gave, and that batch never came again. The subscriber lost four batches that were acknowledged 5 s before its receiver was back. fa37c37f mends it.
+The applications' judge let that loss pass, as it faults only gaps that come before `keep_s`. We found it by reading the times of the gaps. The lag in the first run of plots looks like the same bug, but we did not trace it.
+
+**With that mended, it crawled at 28 runs of others' batches a second.** In an expired stretch, it asked one question for each run between two held batches, and a relay passes on 26 questions a second. Our first guess, that the accounts forgot each answer at once, was wrong. The rate gave the cause away. 96eb6eb0 asks about the whole stretch, and the sleeper then catches up in 2 s.
+
+**The receiver with 100 consumers** was killed 240 times in four runs, and 85 of those kills left two shelf files. None of 34,000 starts was before a flushed position or beyond an acknowledged one, and no receipt was false.
+One of 3,106 deletions did not hold: the consumer's next run began at its old position. The log suggests that no kill came in between, and that the deletion followed a restart by 0.2 s. So a late acknowledgement from the closed subscriber may have made the name anew. We could not make it happen again, and have not shown the cause.
+
+**Two rules were changed after they had broken,** and the earlier records were judged again.
+
+- *Ranges.* Twelve waits for a consumer were never confirmed. It had since left out over 2,047 stretches of stale batches, which is [a documented limit](../docs/receipts.md#limits). The judge now counts those stretches, and only notes such a wait.
+- *Groups.* Where a reader never came as far as a batch, two versions of the group could fit equally well, and the judge took the wrong one. It now goes by passes too, and then by the history.
+
+A consumer that resumed at a position within an expired stretch once got a needless `unvouched` notice. Some ages were over a second too high on the full cores. Narrow lines, real delay, mixed releases and power cuts that drop the page cache were not tried.
+
 ## Toward 0.7.0: after the mends to rates, repair and denials
 
 A model that wrote none of the code ran both outside judges, with no rule changed and each seed once. The builds were optimized, without LTO, and the Python client was that of de92253b throughout.
