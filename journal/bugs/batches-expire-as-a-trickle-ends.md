@@ -64,3 +64,16 @@ The price is that a silent parent can hold back a notice of expiry for about 6 s
 
 One seed of the plain line then showed another cause. Its rate climbed by 1.3 to 1.6 times a report, and took 4 s to reach 350 kB/s. A pair shows at most twice the rate at which it left, and each reading was compared with a rate that had risen since.
 It is now compared with the rate that the link kept while the pair left. Both scenarios then held on 256 seeds.
+
+## What stays open
+
+**Behind a shaper, about one seed in a hundred still loses three batches,** so `shaper-fades-to-a-trickle` is an expected failure. The 256 seeds above held by luck: nine more bytes in each pulse dealt the runs anew, and 4 of 304 failed.
+A loan takes 1.2 s to judge and one starts every 2 s, so a wide line is found 1.2 to 3.2 s after the fade. The checker allows three round trips, which is 2.4 s. In two of three traces the window also cut the deciding loan short.
+
+| further rule | seeds that lose |
+| --- | --- |
+| none | 4 of 304 |
+| no pause after a loan of which 30% passed | 2 of 304 |
+| that, and the window lets a whole loan out | 2 of 400 |
+
+Neither closes it, so neither was kept. A mend must keep two loans on their way at once, or keep the bucket empty so that pairs can be trusted again.

@@ -60,10 +60,14 @@ fn two_lost_keepers_are_replaced_by_one_order() {
 fn every_keeper_counts() -> Grid {
     let grid = Grid::running();
     grid.publish("a");
+    await_every_keeper(&grid);
+    grid
+}
+
+fn await_every_keeper(grid: &Grid) {
     for keeper in ["keeper-1", "keeper-2", "keeper-3"] {
         eventually("it to count", || grid.ok(&format!("status {keeper} --json")).contains("\"live\""));
     }
-    grid
 }
 
 /// Waits until the old source says why it takes no batch.
@@ -108,6 +112,7 @@ fn a_removed_source_stops_though_its_links_had_their_own_addresses_and_it_missed
     let others = "relay-1 relay-2 keeper-3 standby-1";
     start_with_the_last_version(&mut grid, &format!("source-1 keeper-1 keeper-2 monitor {others}"));
     grid.publish("a");
+    await_every_keeper(&grid);
     grid.kill(others);
     for (old, new) in [(":17410", ":17415"), (":17420", ":17425")] {
         grid.edit("topology.toml", old, new);
