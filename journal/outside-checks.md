@@ -36,6 +36,7 @@ The promises are those of [the table below](#toward-070), and these:
 | | *sleeper*: a consumer stops for 62 s, short | 1 | 500 | 14,997 | 20,552 | **a lag did not end** |
 | near 96eb6eb0 | sleeper | 1 | 500 | 14,998 | 28,025 | held |
 | | plots, beside that run on the same cores | 9109 | 500 | 22,097 | 86,801 | held, up to 38 s late |
+| | plots | 9110 | 350 | 15,748 | 70,314 | held |
 
 No run delivered wrong bytes or another's batch, skipped in silence, gave a false receipt or named an honest relay. A liar within t was named at most 0.44 s after its first lie, in five trials, and each of three liars above t brought `refused` events.
 No node took over 649 MB. With `memory_mb`, relays took up to 124 of 280 MB, receivers 105 of 112, and sources 189 of 400.
@@ -48,7 +49,9 @@ The applications' judge let that loss pass, as it faults only gaps that come bef
 **With that mended, it crawled at 28 runs of others' batches a second.** In an expired stretch, it asked one question for each run between two held batches, and a relay passes on 26 questions a second. Our first guess, that the accounts forgot each answer at once, was wrong. The rate gave the cause away. 96eb6eb0 asks about the whole stretch, and the sleeper then catches up in 2 s.
 
 **The receiver with 100 consumers** was killed 240 times in four runs, and 85 of those kills left two shelf files. None of 34,000 starts was before a flushed position or beyond an acknowledged one, and no receipt was false.
-One of 3,106 deletions did not hold: the consumer's next run began at its old position. The log suggests that no kill came in between, and that the deletion followed a restart by 0.2 s. So a late acknowledgement from the closed subscriber may have made the name anew. We could not make it happen again, and have not shown the cause.
+
+**A closed subscriber can undo a deletion. This is open.** One of 3,106 deletions in those runs did not hold: the consumer's next run began at its old position. More deletions at random did not show it again. Deleting each consumer right after a run that had met a kill did.
+After a flush that failed, 39 of 224 deletions were undone, and after one that succeeded, none of 1,068. The Python subscriber had left its `with`, but its process lived on. So it seems that the library still sends the acknowledgement, which makes the name anew. We did not trace it further. The position was one that the consumer had acknowledged.
 
 **Two rules were changed after they had broken,** and the earlier records were judged again.
 
