@@ -466,6 +466,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A source's restarts raised `unserved`](monitoring-restarts-raise-unserved.md)
 - [Sound links were reported as `withholding` after a cut further up](monitoring-withholding-after-a-cut.md)
 - [Sound links were reported as `withholding` after a `log restart`](monitoring-withholding-after-a-log-restart.md)
+- [A sound link below a very lossy one showed as `withholding`](monitoring-withholding-below-a-lossy-link.md)
 
 ## The lab
 

@@ -349,6 +349,14 @@ impl Board {
         }
     }
 
+    /// The links on which a node says that it loses enough to explain a feed that falls short.
+    pub fn heavy_losses<'a>(&'a self, mesh: &'a Mesh, node: NodeId) -> impl Iterator<Item = LinkId> + 'a {
+        let findings = self.findings_of(mesh, node..=node);
+        findings
+            .filter(|(_, it)| it.loss.is_some_and(|loss| loss.permille >= HEAVY_LOSS))
+            .map(|((link, _), _)| link)
+    }
+
     /// The nodes that say that they are starved, and of which streams.
     pub fn starved(&self) -> impl Iterator<Item = (NodeId, StreamId)> {
         self.held

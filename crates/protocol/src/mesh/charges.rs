@@ -108,6 +108,34 @@ impl Charges {
     }
 }
 
+/// Relays that were starved behind an input which loses heavily. Such an input loses the heartbeats that end the
+/// relay's samples too, so the relay may name it seconds late, and drop its plea between two samples.
+#[derive(Default)]
+pub struct LossyInputs {
+    /// When a relay last pleaded of a stream, while it reported heavy loss from a neighbour.
+    pleaded: BTreeMap<(NodeId, StreamId, NodeId), Time>,
+}
+
+impl LossyInputs {
+    pub fn review(&mut self, mesh: &Mesh, board: &Board, now: Time) {
+        for (relay, stream) in board.starved() {
+            let lossy = board.heavy_losses(mesh, relay).filter_map(|link| mesh.neighbour(relay, link));
+            let inputs = lossy.filter(|far| matches!(far.role, Role::Relay | Role::Source));
+            self.pleaded.extend(inputs.map(|far| ((relay, stream, far.node), now)));
+        }
+        self.pleaded.retain(|_, at| now.since(*at) < AFTERMATH);
+    }
+
+    /// Whether the sender has such an input, other than from its accuser. A liar gains nothing that it would not gain
+    /// by charging that input, which is shown as lossy either way.
+    pub fn explain(&self, mesh: &Mesh, ((link, accuser), stream): (Direction, StreamId)) -> bool {
+        mesh.neighbour(accuser, link).is_some_and(|far| {
+            let inputs = (far.node, stream, NodeId(0))..=(far.node, stream, NodeId(!0));
+            self.pleaded.range(inputs).any(|(&(.., from), _)| from != accuser)
+        })
+    }
+}
+
 /// Whether a relay has an excuse, other than one that only leads back to its accuser.
 fn is_excused(
     excuses: &BTreeMap<(NodeId, StreamId), Excuse>,

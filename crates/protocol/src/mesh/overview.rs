@@ -12,7 +12,7 @@ use super::{
     allowance::Allowances,
     board::{Board, Direction},
     calls::{Calls, Newest},
-    charges::Charges,
+    charges::{Charges, LossyInputs},
     docket::{Case, Docket},
     entries::Entries,
     heard::{Heard, node_status},
@@ -37,6 +37,7 @@ pub struct Overview {
     allowances: Allowances,
     recorder: Recorder,
     charges: Charges,
+    lossy_inputs: LossyInputs,
     faults: BTreeSet<(Direction, LinkFault)>,
     /// Those that stand, and have yet to be logged.
     unlogged: BTreeSet<(Direction, LinkFault)>,
@@ -152,8 +153,12 @@ impl Overview {
         let mesh = &me.mesh;
         self.started.get_or_insert(out.now);
         // A monitor holds no plans, so for all that it knows any input may feed a relay.
-        let withholding =
-            if everyone { self.charges.standing(mesh, board, |_| true, out.now) } else { BTreeSet::new() };
+        let mut withholding = BTreeSet::new();
+        if everyone {
+            withholding = self.charges.standing(mesh, board, |_| true, out.now);
+            self.lossy_inputs.review(mesh, board, out.now);
+            withholding.retain(|&charge| !self.lossy_inputs.explain(mesh, charge));
+        }
         let found = board
             .findings_of(mesh, if everyone { NodeId(0)..=NodeId(!0) } else { me.node..=me.node })
             .flat_map(|(direction, finding)| finding.faults().map(move |fault| (direction, fault)));

@@ -8,8 +8,8 @@ use std::{
     },
 };
 
-use rankcast_protocol::status::State;
-use rankcast_sim::Conditions;
+use rankcast_protocol::{machine, status::State};
+use rankcast_sim::{Conditions, World};
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{
     Action, Event, Topic,
@@ -132,13 +132,15 @@ fn a_receiver_that_starts_behind_a_round_trip_of_just_over_three_seconds_is_not_
 
 #[test]
 fn a_link_that_loses_much_is_not_called_withholding() {
-    for jitter in [0, 100, 400].map(std::time::Duration::from_millis) {
-        let mut rig = Rig::new(&trunk());
+    // At seed 7 `b` drops its plea between two samples. At 13 and 35 it takes none in time to name its input.
+    for (seed, jitter) in [(1, 0), (1, 100), (1, 400), (7, 400), (13, 400), (35, 400)] {
+        let jitter = std::time::Duration::from_millis(jitter);
+        let mut rig = Rig::in_world(&trunk(), World::new(seed, Box::new(machine)));
         rig.load(2000);
         rig.set("a", "b", Conditions { loss: 0.45, jitter, ..Conditions::default() });
         rig.load(15_000);
         let measured = if jitter.is_zero() { &[][..] } else { &SLOW };
-        assert_eq!(logged_beside(&rig, measured), ["a>b: lossy"], "with a jitter of {jitter:?}");
+        assert_eq!(logged_beside(&rig, measured), ["a>b: lossy"], "seed {seed}, jitter {jitter:?}");
     }
 }
 
