@@ -11,11 +11,16 @@ That happened at 3 of 40 seeds (7, 13 and 35). The test ran only seed 1, so any 
 **Fix.** In each case the monitor already held `b`'s own report of a loss of over 60% on that input. It now takes such a report, of a tenth or more, as naming the input, if the relay pleads that it is starved.
 That holds for 15 s after the last plea, as it does for an input that was down. A loss on the link from the accuser itself does not count.
 
+**Result.** No link is called `withholding` at any of 144 seeds with 400 ms of jitter, or of 48 with 100 ms. At one of them (57) the lossy link is also called `narrow`, as it was before.
+
 **Cost.** A relay that does not plead, or has no such input, is reported exactly as soon as before. A liar gains nothing: by pleading and charging an input on which it feigns loss, it could already have that input shown as `lossy` in its place.
 Only monitors apply the rule, so no message and no plan changes.
 
 **What failed.** The first guess was that the relay's excuse lapses too soon, since its 3 s count from the last bad sample and not from the first good one. Counting them from the first good one mended none of the three seeds.
 
-**Left open.** A source still settles charges the old way, so it may avoid the sound link for 30 s where there is another way. That costs time, and no batch.
+**Left open.** With one more relay, `c`, between `b` and the receiver, the link from `c` was called `withholding` at 1 of 72 seeds. That run was not traced. Probably `c` lacks heartbeats too, and it has no loss of its own to report.
+`no_link_two_relays_below_one_that_loses_much_is_called_withholding` is its expected failure. A mend at the root would let a relay end a sample without a heartbeat.
+
+A source still settles charges the old way, so it may avoid the sound link for 30 s where there is another way. That costs time, and no batch.
 
 **Test.** `a_link_that_loses_much_is_not_called_withholding` in `sim/tests/mesh/blame.rs`, which now runs those three seeds too.

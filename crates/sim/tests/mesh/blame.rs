@@ -144,6 +144,23 @@ fn a_link_that_loses_much_is_not_called_withholding() {
     }
 }
 
+/// See journal/bugs/monitoring-withholding-below-a-lossy-link.md. Few seeds show it, and a change of timing moves them.
+#[test]
+#[should_panic(expected = "known bug: a sound link is called withholding")]
+fn no_link_two_relays_below_one_that_loses_much_is_called_withholding() {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
+    let sample = relays.receiver("x", &["c"]).attach("m", Role::Monitor, &["a"]);
+    for seed in 57..400 {
+        let mut rig = Rig::in_world(&sample, World::new(seed, Box::new(machine)));
+        rig.load(2000);
+        let jitter = std::time::Duration::from_millis(400);
+        rig.set("a", "b", Conditions { loss: 0.45, jitter, ..Conditions::default() });
+        rig.load(15_000);
+        let is_blamed = logged(&rig).contains("c>x: withholding");
+        assert!(!is_blamed, "known bug: a sound link is called withholding, at seed {seed}");
+    }
+}
+
 #[test]
 fn a_source_that_keeps_restarting_calls_nobody_unserved() {
     let mut rig = Rig::new(&trunk());
