@@ -12,7 +12,7 @@ use rankcast_protocol::{machine, status::State};
 use rankcast_sim::{Conditions, World};
 use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{
-    Action, Event, Topic,
+    Action, Counter, Event, Topic,
     api::{Answer, Delivery, StreamState},
 };
 
@@ -63,7 +63,8 @@ fn a_link_that_its_feed_overfills_is_only_lossy_and_hides_nobody_from_a_monitor_
     }
 }
 
-/// A link that finds its rate soon enough loses too little to be called lossy.
+/// A link that finds its rate soon enough loses too little to be called lossy. It may be called overloaded only if its
+/// sender did end the feed for want of room.
 #[test]
 fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit() {
     for capacity in (48_000..=104_000).step_by(1000) {
@@ -71,10 +72,13 @@ fn a_link_that_its_feed_overfills_is_at_worst_lossy_at_any_capacity_near_64_kbit
         rig.load(1000);
         let hidden = unheard(&mut rig);
         rig.load(24_000);
-        // The monitor's own link really was down, while the monitor was dead.
-        let is_right = logged_beside(&rig, &OVERFILLED)
-            .iter()
-            .all(|fault| ["a>b: lossy", "m>a: down"].contains(&&fault[..]));
+        let has_ended_feed = rig.world.counters(rig.id("a"))[Counter::FeedsEnded] > 0;
+        let is_right = logged_beside(&rig, &OVERFILLED).iter().all(|fault| match &fault[..] {
+            // The monitor's own link really was down, while the monitor was dead.
+            "a>b: lossy" | "m>a: down" => true,
+            "a>b: overloaded" => has_ended_feed,
+            _ => false,
+        });
         assert!(hidden.is_empty() && is_right, "at {capacity}: {hidden:?} {:?}", logged(&rig));
     }
 }
