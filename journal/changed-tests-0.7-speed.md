@@ -2,7 +2,7 @@
 
 A reader (a model) that wrote none of this code judged each test, scenario and checker that was changed or deleted. The question was whether it is as strict about its promise as before. The verdicts come from reading, except where a run is named.
 
-One change was undone in part. Four others check less than before for a reason, and are marked. **Two sweeps that had passed became expected failures,** and the reader does not count that as being as strict.
+One change was undone in part. Five others check less than before for a reason, and are marked. **Two sweeps that had passed became expected failures,** and the reader does not count that as being as strict.
 
 ## The tests
 
@@ -10,6 +10,8 @@ One change was undone in part. Four others check less than before for a reason, 
 | --- | --- | --- |
 | evidence: the six properties on random meshes | They also draw format 7, so each older format had a quarter of the cases, for a third. | Loosened without need. **Restored:** they run a third more cases. |
 | mesh: three in `blame.rs` | They allow `slow` and `narrow` on the one trunk that they narrow or jitter. | As strict. Those faults are new and true there, and any other still fails them. They do not require the new ones, which `why.rs` does. |
+| mesh: `a_link_that_its_feed_overfills_is_at_worst_lossy…` | It also allows `overloaded` on that trunk, if the sender's counter shows that it ended a feed. | Accepted, as the word is then true, and `withholding` still fails it. **It allows more:** the trunk may now end its feed at these rates. The counter does not say why a feed ended. |
+| mesh: `a_link_that_loses_much_is_not_called_withholding` | It runs three more seeds. | Stricter. |
 | mesh: `workers.rs` | A team of one sender replaces a fixed table of links. | As strict. Its small batches might have stayed below the 8 frames from which a link is dealt. A breakpoint showed 6 and 28 dealings in its first two tests. |
 | mesh: the test of a node's share of a core, in `main.rs` | The simulator no longer counts work that it has charged and the node has yet to do. | As strict. The measure was wrong, and the limits and the seed stand. |
 | mesh: `others_batches::after_a_long_absence…` | Its log is larger, and goes on after the absence. | Stricter. Its keepers had reloaded the whole list, so it passed without its rule. |
