@@ -122,7 +122,8 @@ fn main() {
     let sweeps = swept.map(|file| file.trial("sweep", holds_on_every_seed));
     let failing = File::all_in("scenarios/failing").into_iter();
     let known_bugs = failing.map(|file| file.trial("known_bug", shows_its_known_bug_and_no_other));
+    let training = File::all_in("scenarios/training").into_iter().map(|file| file.trial("training", holds));
     // These take minutes on two cores, so only `.ci/run` asks for them.
-    let slow = sweeps.chain(known_bugs).map(|trial| trial.with_ignored_flag(true));
+    let slow = sweeps.chain(known_bugs).chain(training).map(|trial| trial.with_ignored_flag(true));
     libtest_mimic::run(&Arguments::from_args(), quick.chain(slow).collect()).exit();
 }
