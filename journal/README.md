@@ -169,6 +169,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [lone-flights](lone-flights.md): What one lone flight touches at a receiver. It became 1.4 times cheaper, against an aim of 2.5.
 - [receiver-cost](receiver-cost.md): What a receiver's batch costs. Reports of reading that wake nobody, and a file that stays open, save 9% in lone flights.
 - [profile-guided-builds](profile-guided-builds.md): Releases are built by a profile, in place of a list of functions. Sources and keepers cost about a fifth less, receivers 15% and relays 10%.
+- [rates-of-0.7](rates-of-0.7.md): Whole meshes beside 0.6.0, on 32 Zen 3 cores. Nodes are up to 23% cheaper, the aims are missed, and an overloaded small mesh got worse.
 - [full-flights](full-flights.md): What limits full flights. Batches became up to 8% cheaper. Both aims were missed.
 - [cold-memory](cold-memory.md): Cold memory is only a twentieth of a relay. Our guess that it was the cause was wrong.
 - [source-and-keepers](source-and-keepers.md): What a source and its keepers cost. A keeper became 1.5 times cheaper, and a source 1.4.

@@ -59,7 +59,7 @@ Each run had 1 s of load. Real latencies varied tenfold, so the best of 20 count
 `--shared-cores` puts that queue in, by one calendar for all processes. It raised the p99 of eight hops from about 31 to 39 ms at 0.75, and hardly moved the medians.
 We also blamed the cold caches on the sleeps by which a thread pays. But a source's raw time was no lower at a charge of 0.4, where it sleeps about half as often.
 
-**For a Zen 5.** The manual's figures and the grid's declared cores are for that processor, which mixes a generation in 6 µs where this host takes 29. We had none, so we held dilated runs against two that [the manual](../docs/performance.md#a-whole-mesh) records in real time, for release 0.5.0.
+**For a Zen 5.** The manual's figures and the grid's declared cores are for that processor, which mixes a generation in 6 µs where this host takes 29. We had none, so we held dilated runs against two that [the journal](rates-of-0.7.md#figures-that-the-manual-had-before) records in real time, for release 0.5.0.
 
 | | p99.9, ms | µs a batch at a source, keeper, relay and receiver |
 |---|---|---|

@@ -13,4 +13,4 @@ Every run kept every promise. This machine is slower than the manual's, so both 
 
 By the medians, a receiver costs 9 to 26% more. That was enough to overload the tenth of the grid in two runs. We have not traced which fixes cost it. Receivers now save delivery times and replies.
 
-The same runs with 00818ac2 are in [the manual](../docs/performance.md#this-release-beside-050). There the tenth of the grid was overloaded in all three. One run of 0.5.0 missed the failover's own limit, at 307 ms.
+The same runs with 00818ac2 are in [a later entry](rates-of-0.7.md#figures-that-the-manual-had-before). There the tenth of the grid was overloaded in all three. One run of 0.5.0 missed the failover's own limit, at 307 ms.
