@@ -37,6 +37,8 @@ The promises are those of [the table below](#toward-070), and these:
 | near 96eb6eb0 | sleeper | 1 | 500 | 14,998 | 28,025 | held |
 | | plots, beside that run on the same cores | 9109 | 500 | 22,097 | 86,801 | held, up to 38 s late |
 | | plots | 9110 | 350 | 15,748 | 70,314 | held |
+| 7962aaf3 | sealed, a group of 42: crashes, receivers' restarts, killed clients, relays that omit or spoil repairs | 9111 | 600 | 20,182 | 104,458 | held |
+| | sleeper | 1 | 500 | 14,998 | 34,219 | held |
 
 No run delivered wrong bytes or another's batch, skipped in silence, gave a false receipt or named an honest relay. A liar within t was named at most 0.44 s after its first lie, in five trials, and each of three liars above t brought `refused` events.
 No node took over 649 MB. With `memory_mb`, relays took up to 124 of 280 MB, receivers 105 of 112, and sources 189 of 400.
