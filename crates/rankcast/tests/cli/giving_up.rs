@@ -127,7 +127,10 @@ fn apply_checks_a_printed_order_and_a_raised_era_as_log_restart_does() {
 fn an_order_waits_until_its_only_survivors_unreadable_file_is_moved_aside() {
     let mut grid = Grid::with_rate(100);
     grid.start_all();
-    grid.publish(&Vec::from_iter((0..200).map(|n| format!("{n:04}{}", "x".repeat(2000)))).join(" "));
+    // A segment ends only between entries, and batches that are offered together can share one.
+    for some in Vec::from_iter((0..200).map(|n| format!("{n:04}{}", "x".repeat(2000)))).chunks(20) {
+        grid.publish(&some.join(" "));
+    }
     eventually("every copy", || grid.ok("status keeper-3 --json").contains(r#""newest":200"#));
     grid.kill("keeper-3");
     let files = fs::read_dir(grid.path("keeper-3/data")).unwrap().map(|file| file.unwrap().file_name());
