@@ -164,6 +164,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [runtime](runtime.md): A node's threads, sockets and idle memory. The driver has since replaced its threads.
 - [driver](driver.md): One driver serves nodes and the simulator, and a stream stays on one thread. Frames no longer cost a second wake-up.
 - [relay-cost](relay-cost.md): What a relay costs. With one child, it fell from about 270 µs to 190.
+- [a-relays-hop](a-relays-hop.md): What a hop costs in processor time and delay, and the cheaper designs that were weighed.
 - [lane-cost](lane-cost.md): What a batch costs in a lane. Relays became 1.5 times cheaper than in 0.4.0, and receivers 1.6. The aims were missed.
 - [full-rate](full-rate.md): One receiver at 12,000 batches a second. It fell from 165–180 µs a batch to 70–76.
 - [lone-flights](lone-flights.md): What one lone flight touches at a receiver. It became 1.4 times cheaper, against an aim of 2.5.

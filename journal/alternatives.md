@@ -3,8 +3,8 @@
 ## The problem
 
 The target was twice the better peer's rate at 1% loss, within a p99.9 of 50 ms. A comparison like that is easy to win by
-accident: lose whole 64 KB bundles, leave TCP at its defaults, or pick the peer's slowest way to deliver. The figures that stand
-are in [`docs/alternatives.md`](../docs/alternatives.md). Those below are the worst subscriber's p99.9 in ms, from single
+accident: lose whole 64 KB bundles, leave TCP at its defaults, or pick the peer's slowest way to deliver. [The manual](../docs/alternatives.md) has the method,
+and the latest runs are [those of 0.5.0](#the-results-of-050). The other figures are the worst subscriber's p99.9 in ms, from single
 runs of 15 s unless there are three. The runs are in `compare/results`.
 
 ## The emulator
@@ -75,7 +75,7 @@ gap between flights follows the commit time, gave 56, 46 and 124 on 4.2.
 
 ## A later build, alone
 
-The manual's runs are of `21b954c`, beside the peers. These are of `b3b6b04` alone, on two other machines of the same kind, whose hosts took 1 to 4% of
+The runs beside the peers were then of `21b954c`. These are of `b3b6b04` alone, on two other machines of the same kind, whose hosts took 1 to 4% of
 their cores' time. The cells are each run's p99.9 in ms, and a semicolon parts the machines.
 
 | loss | 500 | 750 | 1,000 | 1,500 | 2,000 |
@@ -145,3 +145,34 @@ Those runs had 20 s each, or more at low rates, on six 8-core Zen 5 virtual mach
 **The emulator** works on TUN devices, since this kernel has no netem. With bare UDP on all five links (`compare links`, twelve
 runs at each rate), a link's p99.9 is 3 to 15 ms up to 6,000 messages a second, which is a million packets a second in all. It is 4 to 37 ms
 at 8,000, and packets are dropped from 14,000. So Zenoh's clean rate may be the emulator's limit and not its own.
+
+## The results of 0.5.0
+
+Five virtual cores of a shared Zen 5 host carried everything: nine rankcast nodes, four clients and the link emulator. The host capped UDP buffers at 4 MiB. Each run had 5 s of warm-up and 6 s timed. `compare table compare/results/0.5.0/runs.jsonl` prints them all.
+
+A rate *holds* if every message arrives exactly and in order, and the worst subscriber's p99.9 is within 50 ms. This is the highest
+rate tried, in messages of 48,000 B a second, that held in three runs out of three:
+
+| loss on each link | rankcast | Zenoh | NATS JetStream | rankcast ÷ Zenoh |
+| --- | --- | --- | --- | --- |
+| 0.1% | 1,000 | 100 | none, though 100 nearly did | 10 |
+| none | 1,000 | 3,500 | 500 | 0.29 |
+
+**Where the peers win.** On a clean network Zenoh carries several times the rate on fewer cores. Both peers have a lower median at the rates that they hold,
+and put about 30% fewer bytes on the wire. Zenoh stores nothing, and neither peer checks what a relay forwards.
+
+Below, *cores* is the servers' and clients' processor time. *Wire* is the IP bytes on a link for each byte of payload.
+
+| loss | system | rate | p99.9 of each run, ms | median, ms | cores | wire | p99.9 at higher rates |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1% | rankcast | 1,000 | 29, 30, 52 | 20 | 2.2 | 1.56 | |
+| | Zenoh, BBR | 25 | 66, 67, 60 | 23 | 0.1 | 1.06 | |
+| | NATS, mirror, BBR | 25 | 94, 66, 77 | 25 | 0.3 | 1.06 | |
+| 0.1% | rankcast | 1,000 | 36, 33, 30 | 22 | 2.5 | 1.49 | 2,000: 232, 226, 69 |
+| | Zenoh, QUIC | 100 | 32, 29, 47 | 17 | 0.6 | 1.05 | 200: 230, 342, 125 |
+| | NATS, republishing, CUBIC | 50 | 60, 56, 48 | 18 | 0.4 | 1.05 | 100: 49, 60, 45 |
+| none | rankcast | 1,000 | 34, 31, 30 | 22 | 2.4 | 1.49 | 2,000: 600, 254, 53 |
+| | Zenoh, low latency, CUBIC | 3,500 | 18, 22, 17 | 8 | 1.5 | 1.04 | 5,000: 39, 51, 20; 7,000: 237, 200, 43 |
+| | NATS, republishing, CUBIC | 500 | 29, 27, 19 | 8 | 2.2 | 1.04 | 1,000: 56, 46, 29 |
+
+At 3,000 a second, rankcast fell seconds behind.

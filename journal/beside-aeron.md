@@ -48,4 +48,22 @@ I gave each driver a core, and left everything else free to run anywhere. The em
 
 The first column would have let us claim a win at 1% loss. I doubted it only because the first trial had done far better.
 
-**The aim of twice Aeron's rate at 1% loss is missed, and so is matching it on clean links.** [The manual](../docs/alternatives.md#aeron) has the runs. No work on speed has been done yet: [the source's one thread](one-stream-on-several-cores.md) is what stops a stream.
+**The aim of twice Aeron's rate at 1% loss is missed, and so is matching it on clean links.** At that point, [the source's one thread](one-stream-on-several-cores.md) was what stopped a stream.
+
+## Builds toward 0.7.0
+
+*Cores* is the servers' and clients' processor time, and *wire* the IP bytes on a link for each byte of payload.
+At 1% loss both are near their limits at 3,000 a second. There Aeron's p99.9 stayed within 50 ms in two runs of three, and rankcast's in one, on half of the cores. These runs are of builds toward 0.7.0, on virtual machines of 32 AMD EPYC cores whose hosts were often busy. The rows for 1% loss had logs in memory. Those with no loss are from before a source could use several cores.
+
+| loss | system | rate | p99.9 of each run, ms | median, ms | cores | wire |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1% | rankcast | 3,000 | 252, 26, 104 | 23 | 6.4 | 1.56 |
+| | | 4,500 | not all came, 509, 255 | 814 | 9.1 | 1.09 |
+| | Aeron, striped | 3,000 | 651, 43, 41 | 24 | 12.9 | 1.06 |
+| | | 4,000 | 1,557, 56, 393 | 471 | 12.9 | 1.01 |
+| none | rankcast | 2,000 | 70, 55, 333 | 24 | 4.6 | 1.49 |
+| | | 3,000 | 47, 279, 215 | 36 | 6.9 | 1.49 |
+| | Aeron | 3,500 | 9, 340, 28 | 8 | 12.9 | 1.04 |
+| | | 5,000 | 70, 370, 179 | 8 | 13.4 | 1.04 |
+
+Each run was timed for 5 s. At 5,000 the emulator was at least 90% busy, so Aeron may carry more. It syncs nothing to disk here, encrypts nothing, and checks no relay. Ten of its cores spin whatever the load.
