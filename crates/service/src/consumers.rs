@@ -366,7 +366,7 @@ fn status(refusal: Refusal) -> Status {
         Refusal::Replaced(_) => Code::Aborted,
         Refusal::NotSent { .. } => Code::OutOfRange,
         Refusal::Full => Code::ResourceExhausted,
-        Refusal::Connected(_) => Code::FailedPrecondition,
+        Refusal::Connected(_) | Refusal::Deleted(_) => Code::FailedPrecondition,
     };
     Status::new(code, refusal.to_string())
 }

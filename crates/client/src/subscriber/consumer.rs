@@ -2,14 +2,14 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Once},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
 use tokio::{
     sync::watch,
-    task::JoinSet,
+    task::{AbortHandle, JoinSet},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -63,8 +63,8 @@ pub fn check_consumers_starts(name: &str, starts: &[proto::Start]) -> Result<(),
 pub struct Consumer {
     pub(super) run: Arc<Run>,
     streams: watch::Sender<Vec<Stream>>,
-    /// Starts the tasks that send acknowledgements. They end when the last clone does.
-    tasks: Arc<Once>,
+    /// The tasks that send acknowledgements. They end when the last clone does, or at a flush once the subscriber is gone.
+    tasks: Arc<OnceLock<Vec<AbortHandle>>>,
 }
 
 struct Stream {
@@ -81,7 +81,7 @@ struct Stream {
 impl Consumer {
     pub(super) fn new(name: String, receivers: &[Endpoint]) -> Self {
         let run = Run::new(name, receivers).into();
-        Self { run, streams: watch::Sender::default(), tasks: Arc::new(Once::new()) }
+        Self { run, streams: watch::Sender::default(), tasks: Arc::default() }
     }
 
     /// Acknowledges all that came before a position which [`positions`](crate::Subscriber::positions) gave. It waits for
@@ -161,8 +161,12 @@ impl Consumer {
     }
 
     /// Waits until all that has been acknowledged is on a receiver's disk, and gives the other receivers a second more.
-    /// Call it before you exit. If it fails, as it does after 4 s, the next start may repeat batches.
+    /// Call it before you exit. If it fails, as it does after 4 s, the next start may repeat batches. Once the subscriber
+    /// is gone, nothing is sent after a flush but by another.
     pub async fn flush(&self) -> Result<(), Error> {
+        if self.run.has_ended() {
+            self.tasks.get().into_iter().flatten().for_each(AbortHandle::abort);
+        }
         let positions = acknowledged(&self.streams.borrow());
         if positions.is_empty() {
             return Ok(());
@@ -233,11 +237,8 @@ impl Consumer {
                 stream.returned.replace(next).is_none()
             })
         });
-        self.tasks.call_once(|| {
-            for receiver in self.run.receivers() {
-                tokio::spawn(keep_told(self.run.clone(), receiver, self.streams.subscribe()));
-            }
-        });
+        let spawn = |receiver| tokio::spawn(keep_told(self.run.clone(), receiver, self.streams.subscribe()));
+        self.tasks.get_or_init(|| self.run.receivers().map(|it| spawn(it).abort_handle()).collect());
     }
 
     /// Makes the first request of a subscription at a receiver into this consumer's. If a stream is to begin, it
@@ -314,14 +315,20 @@ impl Stream {
     }
 }
 
-/// Sends one receiver each acknowledgement, or the latest of those that came while it was busy.
+/// Sends one receiver each acknowledgement, or the latest of those that came while it was busy. Once the subscriber is gone it
+/// neither retries nor repeats, as an operator may by then have deleted the consumer.
 async fn keep_told(run: Arc<Run>, receiver: usize, mut streams: watch::Receiver<Vec<Stream>>) {
     while run.check_held().is_ok() {
         let positions = acknowledged(&streams.borrow_and_update());
         let is_told = run.tell(receiver, positions, false).await.is_ok();
         let [pause, patience] = if is_told { [GATHER, REPEAT] } else { [RETRY, Duration::ZERO] };
         sleep(pause).await;
-        if let Ok(Err(_)) = timeout(patience, streams.changed()).await {
+        let woken = match timeout(patience, streams.changed()).await {
+            Ok(changed) if is_told || changed.is_err() => changed,
+            _ if run.has_ended() => streams.changed().await,
+            _ => Ok(()),
+        };
+        if woken.is_err() {
             break;
         }
     }

@@ -119,6 +119,10 @@ impl Run {
         self.state().end = Some(proto::RunEnd { reached });
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.state().end.is_some()
+    }
+
     /// Takes note of how a call ended that was made under this rank.
     pub fn failed(&self, rank: u64, status: Status) -> Error {
         let mut state = self.state();

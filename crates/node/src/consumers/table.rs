@@ -166,6 +166,9 @@ pub enum Refusal {
          delete some with `rankcast consumers delete`"
     )]
     Full,
+    /// It was deleted after the run began.
+    #[error("consumer {0} has been deleted at this receiver")]
+    Deleted(String),
     /// A program holds it.
     #[error("consumer {0} is connected: stop its program first")]
     Connected(String),
@@ -180,6 +183,8 @@ pub(super) struct Table {
     /// Counts the changes to what is saved.
     version: u64,
     last_deletion: Time,
+    /// The latest names that were deleted, each with when, and its last holder.
+    deletions: BTreeMap<String, (Time, Rank)>,
     /// By stream: a number from which no batch was sent to a consumer that has been deleted.
     deleted_ends: BTreeMap<String, Seq>,
     /// By stream: a number from which no batch was sent before the node started.
@@ -258,17 +263,37 @@ impl Table {
 
     pub fn delete(&mut self, name: &str) -> Result<(), Refusal> {
         let name = key(name)?;
-        let Consumer { connected, sent, .. } = self.get(&name)?;
+        let Consumer { connected, sent, holder, .. } = self.get(&name)?;
         if connected {
             return Err(Refusal::Connected(name));
         }
         sent.into_iter().for_each(|(stream, next)| raise(&mut self.deleted_ends, stream, next));
         self.positions -= self.entries.remove(&name).map_or(0, |entry| entry.positions.len());
         (self.version, self.last_deletion) = (self.version + 1, crate::now());
+        self.deletions.insert(name, (self.last_deletion, holder));
+        if self.deletions.len() > MAX_NAMES {
+            let oldest = self.deletions.values().min().copied();
+            self.deletions.retain(|_, deletion| Some(*deletion) != oldest);
+        }
         Ok(())
     }
 
+    /// Whether a run is from before its name was deleted. Such a run may have closed long before its words arrive, so it makes
+    /// the name anew only by subscribing.
+    fn is_deleted(&self, name: &str, holder: &Holder) -> bool {
+        let is_from_before = |&(at, last): &(Time, Rank)| {
+            // Its clock may run a little fast.
+            holder.rank.is_same_run(last)
+                || holder.age.is_some_and(|age| age - age / 500 > crate::now().since(at))
+        };
+        !self.entries.contains_key(name) && self.deletions.get(name).is_some_and(is_from_before)
+    }
+
     pub fn acknowledge(&mut self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
+        let name = key(&holder.name)?;
+        if !positions.is_empty() && self.is_deleted(&name, holder) {
+            return Err(Refusal::Deleted(name));
+        }
         self.claim(holder, |table, name| {
             positions.iter().try_for_each(|it| table.entries[name].check_sent(&it.stream, it.next))?;
             let streams = Vec::from_iter(positions.iter().map(|it| it.stream.clone()));
@@ -663,6 +688,23 @@ mod tests {
         table.acknowledge(&named(0), streams(16)).unwrap();
         table.delete("N0").unwrap();
         table.acknowledge(&named(MAX_NAMES), streams(16)).unwrap();
+    }
+
+    #[test]
+    fn a_run_from_before_a_deletion_brings_the_name_back_only_by_subscribing() {
+        let mut table = Table::default();
+        let aged = |rank, age| Holder { age: Some(age), ..ranked(rank, rank) };
+        table.acknowledge(&ranked(1, 1), at(5)).unwrap();
+        table.delete("relays").unwrap();
+        for late in [ranked(1, 1), aged(2, Duration::from_secs(3600))] {
+            assert_eq!(table.acknowledge(&late, at(6)), Err(Refusal::Deleted("relays".into())));
+        }
+        assert_eq!(table.list(), []);
+        let _call = open(&mut table, &ranked(1, 1), 1).unwrap();
+        table.acknowledge(&ranked(1, 1), at(6)).unwrap();
+        table.close("relays", 1);
+        table.delete("relays").unwrap();
+        table.acknowledge(&aged(3, Duration::ZERO), at(2)).unwrap();
     }
 
     #[test]

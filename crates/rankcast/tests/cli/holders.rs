@@ -145,6 +145,59 @@ fn a_fallback_refuses_to_delete_a_consumer_that_is_running() {
     eventually("the deletion", || grid.run("consumers delete receiver-2 c", b"").status.success());
 }
 
+/// A subscriber that has acknowledged a batch, and whose receiver has died since.
+async fn bereft(grid: &mut Grid) -> Subscriber {
+    grid.publish("a");
+    let mut subscriber =
+        Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("c");
+    while !matches!(subscriber.next().await.unwrap().kind, rankcast_client::Kind::Batch(_)) {}
+    subscriber.ack().unwrap();
+    subscriber.flush().await.unwrap();
+    grid.kill("receiver-1");
+    subscriber
+}
+
+/// A test's runtime has one thread, so a subscriber's tasks stand still while the operator works.
+async fn assert_that_a_deletion_holds(grid: &mut Grid) {
+    grid.start("receiver-1");
+    grid.ok("consumers delete receiver-1 c");
+    // The receiver forgets whom it has deleted.
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    grid.fails("consumers delete receiver-1 c", "no consumer named");
+}
+
+#[tokio::test]
+async fn a_closed_subscriber_whose_flush_failed_does_not_undo_a_deletion() {
+    let mut grid = running();
+    bereft(&mut grid).await.close().await.unwrap_err();
+    assert_that_a_deletion_holds(&mut grid).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_is_dropped_while_it_retries() {
+    let mut grid = running();
+    let subscriber = bereft(&mut grid).await;
+    // An idle subscriber calls every 5 s.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    subscriber.flush().await.unwrap_err();
+    drop(subscriber);
+    assert_that_a_deletion_holds(&mut grid).await;
+}
+
+#[tokio::test]
+async fn nor_does_an_acknowledgement_of_its_that_comes_late() {
+    let mut grid = running();
+    let subscriber = bereft(&mut grid).await;
+    let consumer = subscriber.consumer().unwrap().clone();
+    subscriber.close().await.unwrap_err();
+    grid.start("receiver-1");
+    grid.ok("consumers delete receiver-1 c");
+    assert!(matches!(consumer.flush().await, Err(Error::Refused(why)) if why.contains("deleted")));
+    grid.fails("consumers delete receiver-1 c", "no consumer named");
+}
+
 #[test]
 fn a_replaced_run_gives_way_at_a_restarted_fallback_that_it_never_reached() {
     let mut grid = running();
