@@ -9,7 +9,7 @@ use rankcast_node::{
     consumers::{Position, SentEvent},
     now,
 };
-use rankcast_wire::{Addressees, History, Time, receipt::Run, taken::Reading};
+use rankcast_wire::{Addressees, History, Time, hashed_history, receipt::Run, taken::Reading};
 
 /// No receiver gives a gap for a younger batch, whatever the topology's `retention_s`.
 const LEAST_RETENTION: Duration = Duration::from_secs(30);
@@ -30,7 +30,7 @@ pub fn with_positions(
     let pair = |position: Position| {
         let read = |it: proto::Reading| Reading {
             id: it.id,
-            run: Run { seqs: it.first..it.next, history: it.history },
+            run: Run { seqs: it.first..it.next, history: hashed_history(it.history) },
             next: position.next,
             repeats_below: it.repeats_below,
             left_out: it.left_out.iter().map(|seqs| seqs.first..seqs.next).collect(),
@@ -68,7 +68,7 @@ pub fn sent_event(delivery: &Delivery, history: History) -> Option<SentEvent> {
         // No wait for these can name this receiver.
         Delivery::Gap { seqs, cause: GapCause::Passed, .. } => Some(SentEvent {
             seqs: seqs.clone(),
-            history,
+            history: hashed_history(history),
             fresh_until: Time::NEVER,
             alike_until: Time::NEVER,
         }),

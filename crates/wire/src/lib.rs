@@ -39,7 +39,7 @@ pub use flight::{
 };
 pub use identity::Identity;
 pub use job::{Help, Job};
-pub use lineage::{Branch, History, Lineage, branch, conflict, saved_history};
+pub use lineage::{Branch, History, Lineage, branch, conflict, hashed_history, only_branch, saved_history};
 pub use message::{
     Carriage, Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair,
 };

@@ -22,14 +22,32 @@ pub fn branch(history: History) -> Branch {
     (history >> BRANCH_SHIFT) as Branch
 }
 
+/// Stands for the hash in a history of which only the branch is known. Release 0.6.0 reads that as no history.
+const NO_HASH: History = (1 << BRANCH_SHIFT) - 1 - LOW_BITS;
+
+/// The history of a position that has passed over expired batches, whose hashes nobody keeps.
+pub fn only_branch(branch: Branch) -> History {
+    History::from(branch) << BRANCH_SHIFT | NO_HASH
+}
+
+fn is_only_branch(history: History) -> bool {
+    history == only_branch(branch(history))
+}
+
+/// The history if it has a hash, or else 0.
+pub fn hashed_history(history: History) -> History {
+    if is_only_branch(history) { 0 } else { history }
+}
+
 /// Whether two histories are known to differ.
 pub fn conflict(one: History, other: History) -> bool {
-    one != other && one != 0 && other != 0
+    let by_branch = is_only_branch(one) || is_only_branch(other);
+    one != 0 && other != 0 && if by_branch { branch(one) != branch(other) } else { one != other }
 }
 
 /// The history in a saved position, or 0. After a gap, release 0.4.0 gave subscribers a time with no hash.
 pub fn saved_history(saved: History) -> History {
-    if saved & LOW_BITS == 0 { 0 } else { saved }
+    if saved & LOW_BITS == 0 && !is_only_branch(saved) { 0 } else { saved }
 }
 
 /// The history before a flight, and with it.
@@ -75,6 +93,14 @@ mod tests {
         let histories = Vec::from_iter(std::iter::successors(Some(1), next).take(200));
         assert_eq!(histories.iter().fold(0, |any, history| any | history), History::MAX);
         assert!(histories.iter().all(|&history| saved_history(history) == history));
+    }
+
+    #[test]
+    fn a_branch_alone_conflicts_only_with_other_branches() {
+        let [own, other] = [1, 2].map(|run| Lineage::new(1, 1, 1, &[]).on_branch(run, 1).after);
+        let alone = saved_history(only_branch(branch(own)));
+        assert_eq!([own, alone, 0, other].map(|it| conflict(alone, it)), [false, false, false, true]);
+        assert!(conflict(own, own ^ 2) && hashed_history(alone) == 0);
     }
 
     #[test]

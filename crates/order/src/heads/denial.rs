@@ -66,7 +66,8 @@ impl Signable for Denial {
 
 impl Denial {
     /// The answer of a keeper that knows the batches below `next`, and these `runs` to have been for others. It has none if it
-    /// does not know the first that was asked for. One that `is_exact` leaves no run out, and stays within one branch.
+    /// does not know the first that was asked for. It stays within one branch, which a position that passes its runs
+    /// takes for its history. One that `is_exact` leaves no run out.
     pub(crate) fn new(
         (question, is_exact): (Question, bool),
         (mut runs, mut next): (Vec<Range<Seq>>, Seq),
@@ -76,10 +77,11 @@ impl Denial {
         runs.retain(|run| run.start <= question.end);
         if is_exact {
             next = runs.get(MAX_EXACT_RUNS).map_or(next, |run| run.start);
-            next = end_of_branch(question.first..next, |seq| history_before(seq + 1).1);
-            runs.retain(|run| run.start < next);
-            runs.last_mut().into_iter().for_each(|run| run.end = run.end.min(next));
-        } else if runs.len() > MAX_RUNS {
+        }
+        next = end_of_branch(question.first..next, |seq| history_before(seq + 1).1);
+        runs.retain(|run| run.start < next);
+        runs.last_mut().into_iter().for_each(|run| run.end = run.end.min(next));
+        if !is_exact && runs.len() > MAX_RUNS {
             // The first run says whether there is a gap at all, and the last where that ends.
             runs.drain(MAX_RUNS / 2..runs.len() - MAX_RUNS / 2);
         }

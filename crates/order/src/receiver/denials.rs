@@ -1,11 +1,12 @@
 //! Asks the keepers which expired batches were for others, before a subscription gets a gap for them.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
-use rankcast_wire::{History, Outbox, Seq, Time, Topic, branch};
+use rankcast_wire::{Branch, History, Outbox, Seq, Time, Topic, branch};
 
 use crate::{
     heads::{Denial, HEARTBEAT, Question},
@@ -42,8 +43,22 @@ impl Denials {
     /// Whether a position may pass over others' expired batches. If its history is of a log that was put back, the numbers
     /// before it may since have gone to batches of its own. One with no history has been told that nothing vouches for those.
     pub fn let_pass(&self, next: Seq, history: History) -> bool {
-        let vouches = |it: &Denial| it.question.first == next && it.follows == Some(branch(history));
-        !self.are_offered || history == 0 || next == 1 || self.held.iter().any(vouches)
+        !self.are_offered || history == 0 || next == 1 || self.branch_before(next) == Some(branch(history))
+    }
+
+    /// The branch of the log's history up to `next`, by the latest denial that names it.
+    pub fn branch_before(&self, next: Seq) -> Option<Branch> {
+        self.held.iter().find_map(|it| match next.cmp(&it.question.first) {
+            Ordering::Less => None,
+            Ordering::Equal => it.follows,
+            Ordering::Greater => it.reaches_branch.filter(|_| next <= it.end),
+        })
+    }
+
+    /// Where the denials that speak of `seq` end, if that is short of what they were asked.
+    pub fn cut_short_after(&self, seq: Seq) -> Option<Seq> {
+        let furthest = self.held.iter().filter(|it| it.question.first <= seq).max_by_key(|it| it.end)?;
+        Some(furthest.end).filter(|&end| seq < end && end < furthest.question.end)
     }
 
     /// Whether a gap for these expired batches must wait for a denial, which [`Self::ask`] then asks for. Only one that

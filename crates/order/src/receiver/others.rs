@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rangemap::{RangeMap, RangeSet};
 use rankcast_topology::{NodeId, StreamId, Topology};
-use rankcast_wire::{Generation, History, Seat, Seq};
+use rankcast_wire::{Generation, History, Seat, Seq, only_branch};
 
 use super::{
     accounts::{Accounts, Mark},
@@ -105,11 +105,12 @@ impl Others {
             .max()
     }
 
-    /// The start of the first run after `seq`.
-    pub fn next_run(&self, seq: Seq) -> Option<Seq> {
+    /// Where a gap from `seq` ends: at the next run, or where a keeper must be asked again.
+    pub fn end_of_gap(&self, seq: Seq) -> Option<Seq> {
         let denied = self.denials.runs().filter(|run| run.start > seq);
         let counted = self.accounts.as_ref().and_then(|it| it.others_from(seq).find(|run| run.start > seq));
-        denied.chain(counted).chain(self.seqs.overlapping(seq..Seq::MAX).next()).map(|run| run.start).min()
+        let runs = denied.chain(counted).chain(self.seqs.overlapping(seq..Seq::MAX).next());
+        runs.map(|run| run.start).chain(self.denials.cut_short_after(seq)).min()
     }
 
     /// Whether a position may pass over others' expired batches.
@@ -123,8 +124,12 @@ impl Others {
         self.accounts.as_ref().is_none_or(|accounts| accounts.unpassed(seqs).next().is_some())
     }
 
-    /// The log's history up to `seq` if a run ends there, or else 0.
+    /// The log's history up to `seq`, or only its branch, or else 0.
     pub fn history_at(&self, seq: Seq) -> History {
-        self.histories.get(&seq).copied().unwrap_or_default()
+        let accounts = self.accounts.as_deref();
+        let hashed = self.histories.get(&seq).copied().or_else(|| accounts?.history_at(seq));
+        let branch =
+            || accounts.and_then(|it| it.branch_before(seq)).or_else(|| self.denials.branch_before(seq));
+        hashed.or_else(|| branch().map(only_branch)).unwrap_or_default()
     }
 }

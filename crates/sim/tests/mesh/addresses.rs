@@ -8,10 +8,10 @@ use rankcast_sim::{Happening, World};
 use rankcast_topology::{Badge, Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
     Action, Lane, Topic,
-    api::{Answer, Delivery, Outcome, Publish, Request, Start},
-    decode,
+    api::{Answer, Delivery, GapCause, Outcome, Publish, Request, Start},
+    branch, decode,
     disk::MemoryDisk,
-    encode,
+    encode, only_branch,
 };
 
 use crate::tamper::{rig_with, tampered};
@@ -132,15 +132,20 @@ impl Grid {
     }
 
     pub fn read_from(&mut self, receiver: NodeId, from: Start) -> Vec<String> {
-        let got = |answer| match answer {
-            Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
-            Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
-                seqs.map(|_| format!("{cause:?}")).collect()
-            }
-            _ => Vec::new(),
-        };
-        self.subscribe(receiver, from).into_iter().flat_map(got).collect()
+        causes(self.subscribe(receiver, from))
     }
+}
+
+/// What was told of each number. A gap that has none shows once.
+fn causes(told: Vec<Answer>) -> Vec<String> {
+    let got = |answer| match answer {
+        Answer::Delivery(Delivery::Batch { .. }) => vec!["Batch".into()],
+        Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
+            vec![format!("{cause:?}"); seqs.count().max(1)]
+        }
+        _ => Vec::new(),
+    };
+    told.into_iter().flat_map(got).collect()
 }
 
 #[test]
@@ -348,6 +353,90 @@ fn a_position_from_a_log_that_was_put_back_passes_over_no_expired_batch() {
         let read = grid.read_from(x, Start::After { next: 3, history: history.unwrap() });
         assert_eq!(read, [if is_put_back { "Expired" } else { "Passed" }]);
     }
+}
+
+/// The position after each run of others' batches that a subscriber is told of.
+fn after_passes(told: Vec<Answer>) -> Vec<Start> {
+    let mut last = 0;
+    let position = |answer| match (answer, std::mem::take(&mut last)) {
+        (Answer::History(history), _) => {
+            last = history;
+            None
+        }
+        (Answer::Delivery(Delivery::Gap { seqs, cause: GapCause::Passed, .. }), history) => {
+            Some(Start::After { next: seqs.end, history })
+        }
+        _ => None,
+    };
+    told.into_iter().filter_map(position).collect()
+}
+
+/// Batches 1 to 7 have expired, under two runs of the writer, and 8 to 10 have not. `x`'s own are 4, 6 and 10.
+fn resume_after_each_pass(format: Format, addressed_only: bool, is_off: bool) {
+    let mut sample = keeping_little(format);
+    sample.draft.nodes.iter_mut().for_each(|node| node.addressed_only = addressed_only && node.name == "x");
+    let mut grid = Grid::new(sample.mesh());
+    let x = grid.id("x");
+    if is_off {
+        grid.world.kill(x);
+    }
+    for (request, to) in (1..).zip(["y", "y", "y", "x", "y", "x", "y", "y", "y", "x"]) {
+        assert!(grid.is_committed("s", request, &[to], None));
+        if request == 2 {
+            grid.world.kill(grid.id("s"));
+            grid.world.start(grid.id("s"));
+            grid.wait(5);
+        } else if request == 7 {
+            grid.wait(120);
+        }
+    }
+    if is_off {
+        grid.world.start(x);
+    }
+    let whole =
+        ["Passed", "Passed", "Passed", "Expired", "Passed", "Expired", "Passed", "Passed", "Passed", "Batch"];
+    let positions = after_passes(grid.subscribe(x, Start::At(1)));
+    assert!(positions.len() >= 3, "{positions:?}");
+    for (ticket, from) in (1..).zip(positions) {
+        let Start::After { next, .. } = from else { unreachable!() };
+        grid.world.request(x, STREAM, Request::Subscribe { ticket, from, credit: 99, timely: false });
+        assert_eq!(causes(grid.wait(1)), whole[next as usize - 1..], "from {next}");
+    }
+}
+
+#[test]
+fn a_position_among_others_expired_batches_is_vouched_for_at_an_addressed_only_receiver() {
+    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(Format::Seven, true, is_off));
+}
+
+#[test]
+fn and_at_an_ordinary_one() {
+    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(Format::Seven, false, is_off));
+}
+
+#[test]
+fn and_at_format_6() {
+    resume_after_each_pass(Format::Six, false, false);
+}
+
+#[test]
+fn a_position_that_has_only_a_branch_is_not_taken_on_another() {
+    let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
+    assert!(grid.is_committed("s", 6, &["x"], None));
+    grid.world.start(grid.id("x"));
+    let Start::After { next: 3, history } = after_passes(grid.subscribe(grid.id("x"), Start::At(1)))[0]
+    else {
+        panic!("batches 1 and 2 are for others");
+    };
+    let history = only_branch(branch(history) ^ 1);
+    grid.world.request(grid.id("x"), STREAM, Request::Unsubscribe { ticket: 0 });
+    assert_eq!(
+        grid.read_from(grid.id("x"), Start::After { next: 4, history }),
+        ["Expired", "Expired", "Batch"]
+    );
+    grid.world.request(grid.id("x"), STREAM, Request::Unsubscribe { ticket: 0 });
+    let told = grid.subscribe(grid.id("x"), Start::After { next: 6, history });
+    assert!(matches!(told.last(), Some(Answer::Failed(why)) if why.contains("gone back")), "{told:?}");
 }
 
 /// What `x` reads if its uplink `r` puts another badge into its questions, and maybe its own back into the answers.

@@ -158,10 +158,14 @@ impl Accounts {
         self.histories.get(&next).copied()
     }
 
+    /// The branch of that history, which is known for more numbers.
+    pub fn branch_before(&self, next: Seq) -> Option<Branch> {
+        self.branches.get(&next.saturating_sub(1)).copied()
+    }
+
     /// Whether the accounts are of a log that had another history up to `next`.
     pub fn disagrees(&self, next: Seq, history: History) -> bool {
-        let known = self.branches.get(&next.saturating_sub(1));
-        history != 0 && known.is_some_and(|&known| known != branch(history))
+        history != 0 && self.branch_before(next).is_some_and(|known| known != branch(history))
             || self.histories.get(&next).is_some_and(|&known| conflict(known, history))
     }
 

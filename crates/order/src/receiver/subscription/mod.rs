@@ -136,7 +136,6 @@ impl Subscription {
             } else if self.pass_unsent(others, store, horizon, out.now) {
                 continue;
             } else if let Some((end, cause, head)) = horizon.gap(self.position.next, self.timely) {
-                self.tell_passed(out);
                 // What is on its way is worth waiting for, even though it has expired.
                 let from = floor.clamp(self.position.next, end);
                 let awaited = fetcher.first_wanted(from..end).filter(|_| cause == GapCause::Expired);
@@ -150,15 +149,17 @@ impl Subscription {
                     let asked = seqs.start..if others.accounts.is_some() { end } else { seqs.end };
                     let passed = others.end_of_run(seqs.start).filter(|_| may_pass);
                     if let Some(next) = passed.map(|next| next.min(seqs.end)) {
-                        self.position.passed = Some(seqs.start);
+                        self.position.passed.get_or_insert(seqs.start);
                         let at_end = head.history.filter(|_| next == head.extent.next);
                         self.move_to(next, at_end.unwrap_or_else(|| others.history_at(next)), out.now);
                         continue;
                     } else if others.denials.awaits(&asked, may_pass, out.now) {
                         break;
                     }
-                    seqs.end = others.next_run(seqs.start).filter(|_| may_pass).unwrap_or(end).min(seqs.end);
+                    seqs.end =
+                        others.end_of_gap(seqs.start).filter(|_| may_pass).unwrap_or(end).min(seqs.end);
                 }
+                self.tell_passed(out);
                 let history = match cause {
                     // The restarted log goes on from this very position, so its next batch must follow the last one taken.
                     GapCause::LogRestarted if seqs.end == end && self.position.history != 0 => {
@@ -178,7 +179,10 @@ impl Subscription {
                 break;
             }
         }
-        self.tell_passed(out);
+        // A client that saved a position with no history would resume as unvouched. The next batch or head will give one.
+        if self.position.history != 0 {
+            self.tell_passed(out);
+        }
         self.prefetch.note_credit(self.credit, out.now);
         self.liveness.report(self.position.next, horizon.next, out);
         self.prefetch.replays &= self.liveness.state != Some(StreamState::Live);
@@ -206,7 +210,7 @@ impl Subscription {
                 // A batch that the log has lost will never show the history before it.
                 let end = accounts.end_of_others(next).map(|end| end.min(limit));
                 let Some(end) = end.filter(|&end| end > next && horizon.is_void(end)) else { return false };
-                (end, 0)
+                (end, others.history_at(end))
             }
         };
         self.position.passed.get_or_insert(next);

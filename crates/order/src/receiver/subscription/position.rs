@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use rankcast_wire::{History, Seq, conflict};
+use rankcast_wire::{History, Seq, conflict, hashed_history};
 
 use crate::receiver::losses::Owed;
 
@@ -14,11 +14,11 @@ const MAX_SKIPPED: usize = 1024;
 pub(in crate::receiver) struct Position {
     /// The next number to deliver.
     pub next: Seq,
-    /// The log's up to there, or 0 until a batch or a head has shown it.
+    /// The log's up to there, or only its branch, or 0, until a batch or a head has shown it.
     pub(super) history: History,
     /// Whether its client has yet to be told that nothing before `next` is vouched for.
     pub(super) unvouched: bool,
-    /// Within an advance: the batches from here to `next` were for others, and its client has yet to be told.
+    /// The batches from here to `next` were for others, and its client has yet to be told.
     pub(super) passed: Option<Seq>,
     /// Which of the batches that expire before it has them are the receiver's loss.
     pub owed: Owed,
@@ -39,7 +39,7 @@ impl Position {
     /// Takes the log's history up to `next`.
     pub fn compare(&mut self, history: History) {
         self.forked |= conflict(history, self.history);
-        if self.history == 0 {
+        if hashed_history(self.history) == 0 && history != 0 && !self.forked {
             self.history = history;
         }
     }
