@@ -52,7 +52,7 @@ The applications' judge let that loss pass, as it faults only gaps that come bef
 
 **The receiver with 100 consumers** was killed 240 times in four runs, and 85 of those kills left two shelf files. None of 34,000 starts was before a flushed position or beyond an acknowledged one, and no receipt was false.
 
-**A closed subscriber can undo a deletion. This is open.** One of 3,106 deletions in those runs did not hold: the consumer's next run began at its old position. More deletions at random did not show it again. Deleting each consumer right after a run that had met a kill did.
+**A closed subscriber could undo a deletion,** which is [now mended](bugs/consumers-closed-subscriber-undoes-a-deletion.md). One of 3,106 deletions in those runs did not hold: the consumer's next run began at its old position. More deletions at random did not show it again. Deleting each consumer right after a run that had met a kill did.
 After a flush that failed, 39 of 224 deletions were undone, and after one that succeeded, none of 1,068. The Python subscriber had left its `with`, but its process lived on. So it seems that the library still sends the acknowledgement, which makes the name anew. We did not trace it further. The position was one that the consumer had acknowledged.
 
 **Two rules were changed after they had broken,** and the earlier records were judged again.
@@ -60,7 +60,7 @@ After a flush that failed, 39 of 224 deletions were undone, and after one that s
 - *Ranges.* Twelve waits for a consumer were never confirmed. It had since left out over 2,047 stretches of stale batches, which is [a documented limit](../docs/receipts.md#limits). The judge now counts those stretches, and only notes such a wait.
 - *Groups.* Where a reader never came as far as a batch, two versions of the group could fit equally well, and the judge took the wrong one. It now goes by passes too, and then by the history.
 
-A consumer that resumed at a position within an expired stretch once got a needless `unvouched` notice. Some ages were over a second too high on the full cores. Narrow lines, real delay, mixed releases and power cuts that drop the page cache were not tried.
+A consumer that resumed at a position within an expired stretch once got a needless `unvouched` notice, which is [mended too](bugs/consumers-false-unvouched-after-a-pass.md). Some ages were over a second too high on the full cores. Narrow lines, real delay, mixed releases and power cuts that drop the page cache were not tried.
 
 ## Toward 0.7.0: after the mends to rates, repair and denials
 

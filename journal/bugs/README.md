@@ -78,6 +78,7 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A running source halted with no alarm when every keeper was put back](log-running-source-misses-a-lost-log.md)
 - [A damaged keeper that could not write made the log forget a request](log-salvage-without-an-order.md)
 - [A second order did not open its era](log-second-order-never-opens.md)
+- [Five known issues of the log had no expected failure](log-issues-that-had-no-test.md)
 - [A second salvage gives up what the first had saved](log-second-salvage-voids-the-first.md)
 - [Seventeen restarts of a log within the retention time lose batches](log-seventeen-restarts.md)
 - [The log's simulation sticks on a few seeds beyond CI's](log-simulated-publisher-stuck-after-an-order.md)
@@ -248,6 +249,8 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A client's connections and single calls had no quota](consumers-connections-and-calls-have-no-quota.md)
 - [Saving `now` passed a position that only an absent fallback held](consumers-count-0-passes-a-fallbacks-position.md)
 - [A fallback deleted a running consumer, which then came back](consumers-deleted-consumer-comes-back.md)
+- [A closed subscriber undid `consumers delete`](consumers-closed-subscriber-undoes-a-deletion.md)
+- [A consumer that had missed nothing resumed as `unvouched`](consumers-false-unvouched-after-a-pass.md)
 - [Over a long line a consumer never saved its position](consumers-far-consumer-never-saves.md)
 - [A run's first command ran stale after its disk had stalled](consumers-first-command-ages-behind-a-disk.md)
 - [After a pause on shared memory, fresh commands were stale](consumers-full-ring-makes-ages-too-high.md)

@@ -1,6 +1,6 @@
 //! What an order keeps, and what its era needs for a commit.
 
-use rankcast_topology::{Founding, Sample};
+use rankcast_topology::{Format, Founding, Sample};
 use rankcast_wire::{
     Seq,
     api::{Answer, Numbering, Request},
@@ -212,15 +212,36 @@ fn numbering(world: &mut World, publisher: &str) -> Numbering {
     }
 }
 
-#[test]
-fn a_publisher_is_told_not_to_repeat_a_request_that_was_lost_with_most_disks() {
-    let ([a, b, c], (world, load)) = (keepers(), &mut busy(3));
+/// Commits a request of `p`'s, and then loses every disk that holds it. Returns its number.
+fn lose_a_request(world: &mut World) -> Seq {
+    let [a, b, c] = keepers();
     world.kill(c);
     let seq = offer(world, SOURCE, "p", 1).unwrap();
     [SOURCE, a, b].into_iter().for_each(|host| world.wipe(host));
     world.run(ms(100));
     [SOURCE, a, b, c].into_iter().for_each(|host| world.start(host));
     world.run(ms(500));
+    seq
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is sent again")]
+fn at_format_6_a_publisher_is_told_not_to_repeat_a_request_that_an_order_gave_up() {
+    let world = &mut World::at_format(1, 3, Format::Six);
+    world.run(ms(1500));
+    offer(world, SOURCE, "q", 1).unwrap();
+    let seq = lose_a_request(world);
+    world.order(|stream| stream.era += 1);
+    world.run(ms(3000));
+    let told = numbering(world, "p");
+    assert!(told.last == 0 && world.extent(SOURCE).unwrap().voids.iter().any(|void| void.contains(&seq)));
+    assert!(told.forgotten_below > seq, "known bug: it is sent again");
+}
+
+#[test]
+fn a_publisher_is_told_not_to_repeat_a_request_that_was_lost_with_most_disks() {
+    let (world, load) = &mut busy(3);
+    let seq = lose_a_request(world);
     world.amend(|topology| {
         topology.streams.get_mut(&STREAM).unwrap().era += 1;
         topology.extensions.lossy_eras.insert(STREAM, 1);
@@ -300,8 +321,8 @@ fn an_order_does_without_what_a_keeper_reported_before_it_died_though_the_writer
 }
 
 /// The first order's opening reaches two keepers and is never committed. The spare knows later entries to be committed.
-#[test]
-fn a_second_order_opens_its_era_though_a_spare_holds_what_the_first_gave_up() {
+/// Whether a second order opens its era, though a spare holds what the first gave up.
+fn opens_at_a_second_order(is_read_only: bool) -> bool {
     let ([a, b, c, d, e], (world, load)) = (keepers(), &mut busy(5));
     split(world, &[a, b]);
     load.run(200, world);
@@ -324,13 +345,25 @@ fn a_second_order_opens_its_era_though_a_spare_holds_what_the_first_gave_up() {
     world.wipe(SOURCE);
     world.run(ms(1000));
     world.hosts[d].mesh = world.mesh.clone();
+    world.hosts[d].disk.failing_syncs = is_read_only.then_some(0);
     world.start(d);
     world.run(ms(1000));
     sign_order(world, SOURCE, &[a, b]);
     [a, b, d].into_iter().for_each(|host| world.spread_mesh(host));
     world.hosts[SOURCE].mesh = world.mesh.clone();
     world.start(SOURCE);
-    assert!(flows(world, load));
+    flows(world, load)
+}
+
+#[test]
+fn a_second_order_opens_its_era_though_a_spare_holds_what_the_first_gave_up() {
+    assert!(opens_at_a_second_order(false));
+}
+
+#[test]
+#[should_panic(expected = "known bug: it waits for that keeper")]
+fn even_if_that_spare_cannot_write() {
+    assert!(opens_at_a_second_order(true), "known bug: it waits for that keeper");
 }
 
 #[test]

@@ -266,6 +266,16 @@ fn at_format_6_a_receiver_that_was_off_gives_a_gap_for_all_that_has_expired() {
 const TOLD_APART: [&str; 5] = ["Passed", "Passed", "Expired", "Passed", "Expired"];
 
 #[test]
+#[should_panic(expected = "known bug: others' batches show as a gap")]
+fn at_format_6_a_receiver_that_was_off_gives_no_gap_for_others_batches() {
+    let mut grid = with_expired_batches(Format::Six, |grid| grid.world.kill(grid.id("x")));
+    grid.world.start(grid.id("x"));
+    let read = grid.read(grid.id("x"));
+    assert_eq!((read.len(), &*read[2]), (5, "Expired"));
+    assert_eq!(read, TOLD_APART, "known bug: others' batches show as a gap");
+}
+
+#[test]
 fn a_receiver_that_was_off_gives_a_gap_just_for_its_own_expired_batches() {
     let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
     for (request, to) in (6..).zip(["y", "x"]) {
@@ -353,6 +363,24 @@ fn a_position_from_a_log_that_was_put_back_passes_over_no_expired_batch() {
         let read = grid.read_from(x, Start::After { next: 3, history: history.unwrap() });
         assert_eq!(read, [if is_put_back { "Expired" } else { "Passed" }]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is not told")]
+fn nor_does_one_from_a_log_whose_writers_memory_was_put_back_too() {
+    // Two worlds of one seed are alike in every memory and disk, as after a snapshot of them all.
+    let [mut lost, mut grid] = [(); 2].map(|()| {
+        let mut grid = Grid::new(keeping_little(Format::Seven).mesh());
+        assert!(grid.is_committed("s", 1, &["y"], None));
+        grid
+    });
+    let x = grid.id("x");
+    assert!(lost.is_committed("s", 2, &["y"], None));
+    let position = after_passes(lost.subscribe(x, Start::At(1))).pop().unwrap();
+    assert!(matches!(position, Start::After { next: 3, .. }));
+    assert!(grid.is_committed("s", 2, &["x"], None) && grid.is_committed("s", 3, &["y"], None));
+    grid.wait(60);
+    assert_ne!(grid.read_from(x, position), ["Passed"], "known bug: it is not told of its batch 2");
 }
 
 /// The position after each run of others' batches that a subscriber is told of.
