@@ -176,6 +176,7 @@ impl Control {
         let conditions = self.conditions();
         sender.window.update(now, sample, conditions);
         self.expect(now, has_lost, sender.window.base());
+        sender.repeats.far_lag = self.reports.far.lag;
         (sender.repeats.loss, sender.repeats.round_trip) =
             (self.expected.0, sender.window.base().max(terms.round_trip + terms.full_exchange()));
 

@@ -53,6 +53,8 @@ struct Copies {
 pub(crate) struct Repeats {
     pub loss: Loss,
     pub round_trip: Duration,
+    /// How long packets wait for the neighbour's thread. No ping can be answered sooner, and each adds to that wait.
+    pub far_lag: Duration,
     /// The bytes that QUIC has lost, and that are yet to be copied.
     owed: usize,
     /// The next to be due comes first. These are the bytes of all their copies.
@@ -68,9 +70,9 @@ impl Repeats {
     /// A session's first datagram may end the handshake. QUIC resends it after three round trips, and a silent neighbour
     /// is given up after two and some time. So it is copied too, where that time is under a round trip.
     pub fn new(terms: &Terms) -> Self {
-        let (loss, waiting, waiting_bytes, copied, silence) = Default::default();
+        let (loss, far_lag, waiting, waiting_bytes, copied, silence) = Default::default();
         let (round_trip, owed) = (terms.round_trip, (terms.round_trip > LEAST_PATIENCE).into());
-        Self { loss, round_trip, owed, waiting, waiting_bytes, copied, silence }
+        Self { loss, round_trip, far_lag, owed, waiting, waiting_bytes, copied, silence }
     }
 
     /// Takes the bytes that QUIC has just found lost. It resends before it sends anything new.
@@ -166,7 +168,7 @@ impl Repeats {
     }
 
     fn ping_at(&self) -> Option<Time> {
-        let ((at, pings), round_trip) = (self.silence?, self.round_trip + HOST_DELAY);
+        let ((at, pings), round_trip) = (self.silence?, self.round_trip + self.far_lag + HOST_DELAY);
         let longest = PATIENCE.max(4 * round_trip);
         Some(
             at + match (self.loss, pings) {
