@@ -38,7 +38,7 @@ were still 40 packets. Moving them at each probe that won changed nothing. Patie
 **Cost.** On a way that is longer than declared, a node that lags asks for up to 12 s of the stream at once, within 48 MB. So it does while no nonce is answered for any other reason.
 Messages yield less to a level queue that others cause. Nothing changes on the wire.
 
-**Starved relays.** In `scenarios/failing/starved-relays-and-lossy-links.toml` nonces lapse at the relays, so the way passes for long, and each receiver asks for up to 12 s of the stream. The relays spend their
+**Starved relays.** In `scenarios/starved-relays-and-lossy-links.toml` nonces lapse at the relays, so the way passes for long, and each receiver asks for up to 12 s of the stream. The relays spend their
 time on fetching that, from each other too, and answers come far out of order. These were tried, on its first seed. None cures it, and none is built.
 
 | build | delivered, of 40,500 | owed and lost |
@@ -66,7 +66,7 @@ loses more on starved relays, where nothing was lost. That run was the starved s
 only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
 
 **Tests.** `scenarios/shared-queue-of-seconds.toml`, the two `a_queue_of_seconds_…` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
-`scenarios/failing/starved-receivers-name-a-liar.toml` and `starved-relays-and-lossy-links.toml` show what is open.
+`scenarios/failing/starved-receivers-name-a-liar.toml` shows what is open. The starved relays [are mended](starved-relays-repair-too-little.md).
 
 **Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).
 

@@ -476,4 +476,4 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A seed did not always replay its run](lab-a-seed-does-not-always-replay.md)
 - [The lab's liar hid its packets at the full rate](lab-liar-hid-its-packets.md)
 - [The lab's liar panicked after a change of `t`](mesh-labs-liar-panics-at-a-new-t.md)
-- [starved-relays-repair-too-little](starved-relays-repair-too-little.md): Open. Starved relays behind lossy links let thousands of owed batches expire, on some seeds.
+- [starved-relays-repair-too-little](starved-relays-repair-too-little.md): Starved relays behind lossy links spent most of their time on reading pings, and let thousands of owed batches expire.
