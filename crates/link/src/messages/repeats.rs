@@ -172,10 +172,7 @@ impl Repeats {
         let longest = PATIENCE.max(4 * round_trip);
         Some(
             at + match (self.loss, pings) {
-                (Loss::Heavy(run), 1..) => {
-                    let train = ((2.0 * run) as u32).clamp(1, PINGS);
-                    longest.min(round_trip / 16 * (1 << (pings / train).min(16)))
-                }
+                (Loss::Heavy(_), 1..) => longest.min(round_trip / 16 * (1 << (pings / PINGS).min(16))),
                 (Loss::None, _) | (_, PINGS..) => longest,
                 _ => 2 * round_trip,
             },
