@@ -1,12 +1,12 @@
 //! Lets a publisher reach a source on another host, over TLS as any client would. Like the nodes' keys, the
 //! certificates follow from the seed.
 
-use std::{fs, net::SocketAddr, path::Path};
+use std::{net::SocketAddr, path::Path};
 
 use anyhow::Result;
 use rand::RngExt;
 use rankcast_client::{Endpoint, Tls};
-use rankcast_node::{ApiConfig, Principal, TlsConfig};
+use rankcast_node::{ApiConfig, Principal, TlsConfig, folder::replace};
 use rankcast_topology::Mesh;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
@@ -55,7 +55,10 @@ impl Listener {
 
     /// Writes the files that [`Self::config`] names.
     pub fn furnish(&self, folder: &Path) -> Result<()> {
-        Ok(FILES.iter().zip(&self.1).try_for_each(|(file, text)| fs::write(folder.join(file), text))?)
+        Ok(FILES
+            .iter()
+            .zip(&self.1)
+            .try_for_each(|(file, text)| replace(&folder.join(file), text.as_bytes()))?)
     }
 
     pub fn endpoint(&self) -> Endpoint {
