@@ -11,12 +11,6 @@ from itertools import combinations
 
 SHARES = (0.3, 0.2, 0.17, 0.15, 0.11, 0.07)
 REGIONS, RELAYS, RECEIVERS = 54, 160, 900
-MACHINES = """[roles]
-relay = { cores = 12, nic_mbit = 120_000 }
-receiver = { cores = 2, nic_mbit = 10_000 }
-source = { cores = 2, nic_mbit = 10_000 }
-keeper = { cores = 2, nic_mbit = 10_000 }
-monitor = { cores = 2, nic_mbit = 10_000 }"""
 # The least retention, the seconds of a stream that fit in a log, and what a batch takes there.
 RETENTION_S, LOG_S, STORED_MB = 35, 37, 0.0487
 
@@ -27,6 +21,12 @@ def node(name: str, role: str, region: int) -> None:
 
 def link(a: str, b: str, delay_ms: float = 0.3) -> None:
     print(f'[[link]]\nends = ["{a}", "{b}"]\ndelay_ms = {delay_ms}')
+
+
+def machines(relay_cores: int, cores: int) -> None:
+    print(f"[roles]\nrelay = {{ cores = {relay_cores}, nic_mbit = 120_000 }}")
+    for role in ("receiver", "source", "keeper", "monitor"):
+        print(f"{role} = {{ cores = {cores}, nic_mbit = 10_000 }}")
 
 
 def center(name: str, homes: tuple[int, int], relays: list[list[str]], rate: float) -> None:
@@ -55,6 +55,9 @@ def main() -> None:
         action="store_true",
         help="for scripts/outages.py: equal, even streams, declared machines, and logs that fill in 37 s",
     )
+    parser.add_argument(
+        "--cores", nargs=2, type=int, default=(12, 2), metavar=("RELAY", "OTHER"), help="with --lasting"
+    )
     args = parser.parse_args()
     weights = [1.0] * args.streams if args.lasting else SHARES[: args.streams]
     rates = [args.rate * weight / sum(weights) for weight in weights]
@@ -65,7 +68,9 @@ def main() -> None:
     print(f"expect.outages = {{ min = {3 * args.lasting}, max = {3 * args.lasting} }}")
     if args.lasting:
         print(f"retention = {RETENTION_S}\nkeep = 600\nkeep_mb = {round(rates[0] * LOG_S * STORED_MB)}")
-    print(MACHINES if args.lasting else "traffic = { arrivals = 'poisson' }")
+        machines(*args.cores)
+    else:
+        print("traffic = { arrivals = 'poisson' }")
     numbers = range(round(RELAYS * count / REGIONS))
     relays = [[f"r{region}-relay{n}" for n in numbers[region::count]] for region in range(count)]
     for region, own in enumerate(relays):
