@@ -147,16 +147,12 @@ impl Control {
         };
         let step = self.estimator.update(now, gate.scheduler().sent, news);
         gate.scheduler().set_rate(now, self.estimator.rate(), self.estimator.wants_pairs());
-        match step {
-            Some(Step::Borrow(bytes, until)) => gate.scheduler().lend(bytes, until),
-            Some(Step::Repay { bytes, .. }) => {
-                gate.scheduler().pause(now, Duration::from_secs_f64(bytes / self.estimator.rate()))
-            }
-            Some(Step::Widened) | None => {}
+        if let Some(Step::Borrow(bytes, until)) = step {
+            gate.scheduler().lend(bytes, until);
         }
         drain.into_iter().for_each(|queue| gate.scheduler().pause(now, queue));
-        let is_timed = line.is_none() && self.estimator.line().is_some()
-            || matches!(step, Some(Step::Repay { queued: true, .. }));
+        let is_timed =
+            line.is_none() && self.estimator.line().is_some() || matches!(step, Some(Step::Drain { .. }));
         self.timed_at = self.timed_at.or(is_timed.then_some(now));
         if was_free && self.estimator.limit().is_some() {
             self.flooded_until = now + round_trip + SETTLED;

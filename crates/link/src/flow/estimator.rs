@@ -240,7 +240,7 @@ impl Estimator {
         let step = self.probe.as_mut()?.hear(now, sent, news, line, is_full)?;
         match step {
             Step::Borrow(..) => {}
-            Step::Repay { carried, .. } => {
+            Step::Drain { carried } => {
                 self.line = Some(line.max(USE * carried)).filter(|&line| line < self.declared_rate)
             }
             Step::Widened => {

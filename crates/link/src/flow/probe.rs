@@ -2,8 +2,8 @@
 //!
 //! A shaper's token bucket lets a few datagrams through at once, so a pair shows nothing. But it passes only so many bytes beyond
 //! its rate, however they are sent. So a full link sends a *loan* of a few bytes beyond its rate, and sees from the far end's
-//! [`Tally`] whether they came through at once. If so, it sends a larger one. Otherwise it pays back, and waits. Loans that pass
-//! are not paid back. That keeps the bucket empty, so a small loan is enough to show that a shaper is as narrow as before.
+//! [`Tally`] whether they came through at once. If so, it sends a larger one. Otherwise it waits, and lets any queue drain.
+//! No loan is paid back. That keeps the bucket empty, so a small loan is enough to show that a shaper is as narrow as before.
 
 use std::time::Duration;
 
@@ -14,17 +14,19 @@ use super::{estimator::News, scheduler::LOAN_PACE, spacing::Tally, totals::Sent}
 const DATAGRAM: f64 = 1_500.0;
 /// The first loan is two datagrams, or what the line sends in this long or in a third of a round trip.
 const FIRST: Duration = Duration::from_millis(25);
-/// If this share of a loan has passed, the next is so many times as large.
-const PASSED: (f64, f64) = (0.6, 3.0);
-/// If less than this share has, it is paid back. Otherwise the line may be a little wider, and then works it off.
-const REFUSED: f64 = 0.15;
-/// Loans that fail cost about this share of what is sent, and runs of loans are at least this far apart.
-const FAILED: (f64, Duration) = (0.1, Duration::from_millis(400));
+/// If this share of a loan has passed, the next is so many times as large. A wide line may lose one datagram of two.
+const PASSED: (f64, f64) = (0.4, 3.0);
+/// A loan that is to decide does so if this share of it passes.
+const DECIDING: f64 = 0.6;
+/// Loans that fail cost about this share of what is sent.
+const FAILED: f64 = 0.1;
+/// But runs of loans are at least and at most this far apart, as batches may expire while a wide line goes unused.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(1_500));
 /// A bucket that is kept empty never passes as much beyond its rate as that rate sends in this long, or as so many datagrams.
 const DEEPEST: (Duration, f64) = (Duration::from_millis(700), 8.0);
 /// Beyond this round trip a run of loans would outlast a good second, so one loan is large enough to decide.
 const LONG: Duration = Duration::from_millis(250);
-/// The pause between those. Each takes a round trip to judge, and batches may expire while a wide line goes unused.
+/// The pause between those. It is short, as each takes a round trip to judge.
 const LONG_PAUSE: Duration = Duration::from_millis(600);
 /// An ask is repeated this long after its answer was due.
 const AGAIN: Duration = Duration::from_millis(100);
@@ -34,8 +36,8 @@ const AGAIN: Duration = Duration::from_millis(100);
 pub(super) enum Step {
     /// Send so many bytes beyond the rate, by this time.
     Borrow(f64, Time),
-    /// Pause for so many bytes. More may be `queued`. Since the last failure, the line has `carried` so many bytes a second.
-    Repay { bytes: f64, queued: bool, carried: f64 },
+    /// The loan has failed, and may be in a queue. Since the last failure, the line has `carried` so many bytes a second.
+    Drain { carried: f64 },
     /// Forget the rate.
     Widened,
 }
@@ -68,7 +70,7 @@ pub(super) struct Probe {
 
 impl Probe {
     pub fn new(now: Time) -> Self {
-        let until = now + FAILED.1;
+        let until = now + PAUSE.0;
         Self {
             state: State::Waiting { until },
             ask_at: until,
@@ -84,7 +86,7 @@ impl Probe {
         self.used = if is_full { now } else { self.used };
         let is_due = now >= self.ask_at;
         if is_due {
-            self.ask_at = now + if is_full { round_trip + AGAIN } else { FAILED.1 };
+            self.ask_at = now + if is_full { round_trip + AGAIN } else { PAUSE.0 };
         }
         is_due && is_full
     }
@@ -100,33 +102,27 @@ impl Probe {
                 // The path's own loss must not fail every loan. Either measure of it alone is too rough.
                 let of_late = self.emptied.map(|(then, all)| tally.since(then).0 / (sent.all - all).max(1.0));
                 self.delivers = of_late.unwrap_or(1.0).max(1.0 - news.loss).clamp(0.25, 1.0);
-                if news.least > LONG { deepest / PASSED.0 } else { first }
+                if news.least > LONG { deepest / DECIDING } else { first }
             }
             State::Lent { due, from, borrowed } if now >= due => {
                 let (used, (arrived, span)) = (sent.borrowed - borrowed, tally.since(from));
                 let passed = (arrived / self.delivers - line * span.as_secs_f64()).min(used).max(0.0);
                 if passed <= PASSED.0 * used {
-                    let failed = (used - passed).min(first);
                     // A queue holds what a policer drops.
-                    let cost =
-                        if news.loss > FAILED.0 { (used - passed).min(PASSED.1 * first) } else { failed };
-                    let until = now
-                        + if news.least > LONG { LONG_PAUSE } else { sending(cost / FAILED.0).max(FAILED.1) };
+                    let cost = (used - passed).min(if news.loss > FAILED { PASSED.1 * first } else { first });
+                    let pause = sending(cost / FAILED).clamp(PAUSE.0, PAUSE.1);
+                    let until = now + if news.least > LONG { LONG_PAUSE } else { pause };
                     (self.state, self.ask_at, self.passed) = (State::Waiting { until }, until, 0.0);
                     let (arrived, span) =
                         tally.since(self.emptied.replace((tally, sent.all)).map_or(tally, |it| it.0));
-                    return Some(Step::Repay {
-                        bytes: if passed < REFUSED * used { failed } else { 0.0 },
-                        queued: used - passed > 2.0 * first,
-                        carried: arrived / span.max(FAILED.1).as_secs_f64(),
-                    });
+                    return Some(Step::Drain { carried: arrived / span.max(PAUSE.0).as_secs_f64() });
                 }
                 self.passed += passed;
                 let left = deepest - self.passed;
                 if left <= 0.0 {
                     return Some(Step::Widened);
                 }
-                (PASSED.1 * used).min(left / PASSED.0).max(first)
+                (PASSED.1 * used).min(left / DECIDING).max(2.0 * first)
             }
             _ => return None,
         };

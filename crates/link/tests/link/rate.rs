@@ -407,3 +407,33 @@ fn false_tallies_cannot_stop_a_shaped_link() {
         assert!(passed > 3e6, "{word}: {passed}");
     }
 }
+
+/// A parent holds an expired batch for about 7 s, while its child waits for it.
+#[test]
+fn a_shaper_that_let_only_a_trickle_through_is_found_wide_within_five_seconds() {
+    for (delay, bits, queue) in
+        [(20, 120_000, 50), (100, 120_000, 0), (100, 120_000, 1_000), (100, 64_000, 50)]
+    {
+        for seed in 0..12 {
+            let (mut pair, gauge) = link(delay, |_| {});
+            (pair.random, pair.loss) = (SeedableRng::seed_from_u64(seed), [0.01; 2]);
+            // Its bucket holds 8 kB.
+            (pair.line[0], pair.queue, pair.tokens) = (Some(bits), ms(queue), ms(64_000_000 / bits));
+            let load = Load { flight: 0, backlog: MESSAGES };
+            run(&mut pair, &gauge, Load { flight: 2, backlog: None }, 3_000);
+            run(&mut pair, &gauge, load, 15_000);
+            let (sent, passed) = run(&mut pair, &gauge, load, 20_000 + 530 * seed);
+            let case = format!("{delay} ms, {bits} bit/s, a queue of {queue} ms, seed {seed}");
+            assert!(
+                sent < 1.2 * bits as f64 && passed > 0.9 * bits as f64,
+                "{case}: sent {sent}, passed {passed}"
+            );
+            pair.line[0] = Some(50_000_000);
+            let is_found = (0..50).any(|_| {
+                run(&mut pair, &gauge, load, 100);
+                gauge.path().rate.is_none()
+            });
+            assert!(is_found, "{case}");
+        }
+    }
+}
