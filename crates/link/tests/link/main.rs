@@ -5,6 +5,7 @@ mod congestion;
 mod disorder;
 mod fades;
 mod frames;
+mod known;
 mod liveness;
 mod messages;
 mod pacing;

@@ -38,6 +38,7 @@ struct Case {
     declared: bool,
     delay_ms: u64,
     loss: f64,
+    stall_ms: u64,
     rate: u32,
     size: usize,
     keep_s: u32,
@@ -52,6 +53,7 @@ const USUAL: Case = Case {
     declared: true,
     delay_ms: 5,
     loss: 0.0,
+    stall_ms: 0,
     rate: 50,
     size: 14_400,
     keep_s: 60,
@@ -95,6 +97,7 @@ impl Run {
             delay: Duration::from_millis(case.delay_ms),
             capacity: Some((case.mbit * 1e6) as u64),
             loss: case.loss,
+            stall: Duration::from_millis(case.stall_ms),
             ..Conditions::default()
         };
         for (&id, link) in mesh.links.iter().filter(|(_, link)| case.narrow.contains(&&*link.name)) {
@@ -236,4 +239,17 @@ fn the_current_one_stays_fresh_behind_two_trunks_that_cannot_carry_both() {
     let outcome = Case { sample: two_ways, narrow, mbit: 6.5, rate: 20, size: 48_000, ..USUAL }.run();
     assert!(outcome.expired <= 180, "{outcome:?}");
     assert_eq!(outcome.stale, 0, "known bug: fresh commands come stale: {outcome:?}");
+}
+
+/// Nobody returns here. The line stands still for up to 0.8 s, again and again.
+#[test]
+#[should_panic(expected = "known bug: fresh commands count as stale")]
+fn commands_that_cross_a_stalling_line_in_time_are_fresh() {
+    let mut run = Run::new(Case { stall_ms: 800, mbit: 100.0, rate: 10, size: 200, ..USUAL });
+    run.subscribe(CURRENT);
+    run.wait(Duration::from_secs(5));
+    run.load(60);
+    let outcome = run.outcome;
+    assert!(outcome.slowest < Duration::from_millis(900), "{outcome:?}");
+    assert_eq!(outcome.stale, 0, "known bug: fresh commands count as stale: {outcome:?}");
 }
