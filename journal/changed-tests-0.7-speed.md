@@ -23,7 +23,7 @@ One change was undone in part. Five others check less than before for a reason, 
 | `bench/whole-grid.toml`, `bench/whole-grid-death.toml` | They declare 2,200 batches a second, where the lab declared 3,000. | The load is the same, and **the plan has less to fit.** Their figures hold for that declaration. CI runs neither. |
 | link: `the_good_seconds_of_a_flapping_shaper_are_used` | It is no longer an expected failure. | The same limit. |
 | `chain-of-narrow-lossy-links-with-long-stalls`, `long-bursts-on-a-long-trunk` | They left `failing/`. | The same load, limits and seeds. |
-| `shaper-fades-to-a-trickle`, `starved-relays-and-lossy-links` | They moved to `failing/` with the same loads and limits, after longer pulses dealt their runs anew. | **Not as strict.** They had to hold on 48 and 4 seeds. Now they would pass even if every seed lost batches, as long as nothing else broke and the default bound on keeping lost none. The losses are real, and the README lists them: [the shaper's](bugs/batches-expire-as-a-trickle-ends.md#what-stays-open) and [the relays'](bugs/starved-relays-repair-too-little.md). The relays' may have grown worse with these changes. Only mends can restore the two, as picking seeds that hold would hide the losses. |
+| `shaper-fades-to-a-trickle`, `starved-relays-and-lossy-links` | They moved to `failing/` with the same loads and limits, after longer pulses dealt their runs anew. | **Not as strict.** They had to hold on 48 and 4 seeds. Now they would pass even if every seed lost batches, as long as nothing else broke and the default bound on keeping lost none. The losses are real, and the README lists them: [the shaper's](bugs/batches-expire-as-a-trickle-ends.md#two-tries-that-fell-short) and [the relays'](bugs/starved-relays-repair-too-little.md). The relays' may have grown worse with these changes. Only mends can restore the two, as picking seeds that hold would hide the losses. |
 | cli: `a_removed_source_stops_though_its_links…` | It waits until every keeper counts before it kills one, as its siblings do. | As strict. It later relies on that keeper alone, and no assertion or deadline changed. |
 | mesh: the rig | It passes over `Answer::Awaited`, as over a lease. | As strict. That word is no answer to a request, and could displace one. |
 | `catch-up-through-a-fast-undeclared-bottleneck` | It is swept over 8 seeds. | Stricter. |
