@@ -67,6 +67,8 @@ struct Outcome {
     expired: u64,
     /// Of the current one's.
     stale: u32,
+    /// Those of them that took under 0.9 s.
+    misjudged: u32,
     slowest: Duration,
     latest: Duration,
 }
@@ -122,6 +124,7 @@ impl Run {
                 (CURRENT, Answer::Delivery(Delivery::Batch { batch, stale, .. })) => {
                     outcome.stale += u32::from(stale);
                     outcome.latest = self.world.now().since(self.offered[batch.seq() as usize - 1]);
+                    outcome.misjudged += u32::from(stale && outcome.latest < Duration::from_millis(900));
                     outcome.slowest = outcome.slowest.max(outcome.latest);
                 }
                 (_, Answer::Delivery(Delivery::Batch { .. })) => outcome.fetched += 1,
@@ -241,15 +244,14 @@ fn the_current_one_stays_fresh_behind_two_trunks_that_cannot_carry_both() {
     assert_eq!(outcome.stale, 0, "known bug: fresh commands come stale: {outcome:?}");
 }
 
-/// Nobody returns here. The line stands still for up to 0.8 s, again and again.
+/// Nobody returns here. The line stands still for up to a second, again and again.
 #[test]
 #[should_panic(expected = "known bug: fresh commands count as stale")]
 fn commands_that_cross_a_stalling_line_in_time_are_fresh() {
-    let mut run = Run::new(Case { stall_ms: 800, mbit: 100.0, rate: 10, size: 200, ..USUAL });
+    let mut run = Run::new(Case { stall_ms: 1_000, mbit: 100.0, rate: 10, size: 200, ..USUAL });
     run.subscribe(CURRENT);
     run.wait(Duration::from_secs(5));
     run.load(60);
     let outcome = run.outcome;
-    assert!(outcome.slowest < Duration::from_millis(900), "{outcome:?}");
-    assert_eq!(outcome.stale, 0, "known bug: fresh commands count as stale: {outcome:?}");
+    assert_eq!(outcome.misjudged, 0, "known bug: fresh commands count as stale: {outcome:?}");
 }
