@@ -1,6 +1,5 @@
 # Work that waits in the history
 
-Two losses are open: [starved relays behind lossy links](bugs/starved-relays-repair-too-little.md), and [a shaper's fade to a trickle](bugs/batches-expire-as-a-trickle-ends.md#what-stays-open).
 The commits below are ancestors of main, but **none of their changes is in its files.** Take one up with `git cherry-pick`.
 
 | commits | what they do | what was seen | what is left |
@@ -11,6 +10,6 @@ The commits below are ancestors of main, but **none of their changes is in its f
 | 5c685291 | A floor under the window of a link that stalls. | It held in the simulator, and still lost batches on real processes. | It lost. |
 | 712eed81 | A shaper's full rate is tried again now and then. | It missed the good seconds, and flooded a steady shaper. | It lost. |
 
-A link that declares far more than it has can keep a queue of up to 2.5 s. That is not mended. Its test is `stalls.rs` in f6d93e4e.
+A link that declares far more than it has can keep a queue of up to 2.5 s. That is not mended. Its test is in `crates/link/tests/link/known.rs`.
 
 Straight lanes for [relays](a-relays-hop.md) and [receivers](receiver-cost.md) are designed, and not built.
