@@ -28,4 +28,4 @@ A denial names one branch, so now every denial ends where its branch does, and n
 
 **What is left.** A position that is saved straight after a gap, or at `oldest`, still has no history, as [the manual says](../../docs/delivery.md#positions). There the notice is true. So it is at format 6 for a pass that ends where a restart of the log cut a run short, just before that restart's notice.
 
-**Tests.** In `sim/tests/mesh/addresses.rs`, `a_position_among_others_expired_batches_is_vouched_for_at_an_addressed_only_receiver` and the three after it. No test has the third way.
+**Tests.** In `sim/tests/mesh/addresses.rs`, `a_position_among_others_expired_batches_is_vouched_for_at_an_addressed_only_receiver` and the two after it failed without the fix. The next checks that a branch alone is not trusted on another. No test has the third way.

@@ -145,15 +145,16 @@ fn a_fallback_refuses_to_delete_a_consumer_that_is_running() {
     eventually("the deletion", || grid.run("consumers delete receiver-2 c", b"").status.success());
 }
 
-/// A subscriber that has acknowledged a batch, and whose receiver has died since.
+/// A subscriber whose receiver has died, and which is retrying an acknowledgement.
 async fn bereft(grid: &mut Grid) -> Subscriber {
     grid.publish("a");
     let mut subscriber =
         Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]).named("c");
     while !matches!(subscriber.next().await.unwrap().kind, rankcast_client::Kind::Batch(_)) {}
-    subscriber.ack().unwrap();
     subscriber.flush().await.unwrap();
     grid.kill("receiver-1");
+    subscriber.ack().unwrap();
+    tokio::time::sleep(Duration::from_millis(350)).await;
     subscriber
 }
 
@@ -179,8 +180,6 @@ async fn a_closed_subscriber_whose_flush_failed_does_not_undo_a_deletion() {
 async fn nor_does_one_that_is_dropped_while_it_retries() {
     let mut grid = running();
     let subscriber = bereft(&mut grid).await;
-    // An idle subscriber calls every 5 s.
-    tokio::time::sleep(Duration::from_secs(6)).await;
     subscriber.flush().await.unwrap_err();
     drop(subscriber);
     assert_that_a_deletion_holds(&mut grid).await;

@@ -400,8 +400,8 @@ fn after_passes(told: Vec<Answer>) -> Vec<Start> {
 }
 
 /// Batches 1 to 7 have expired, under two runs of the writer, and 8 to 10 have not. `x`'s own are 4, 6 and 10.
-fn resume_after_each_pass(format: Format, addressed_only: bool, is_off: bool) {
-    let mut sample = keeping_little(format);
+fn resume_after_each_pass(addressed_only: bool, is_off: bool) {
+    let mut sample = keeping_little(Format::Seven);
     sample.draft.nodes.iter_mut().for_each(|node| node.addressed_only = addressed_only && node.name == "x");
     let mut grid = Grid::new(sample.mesh());
     let x = grid.id("x");
@@ -415,9 +415,11 @@ fn resume_after_each_pass(format: Format, addressed_only: bool, is_off: bool) {
             grid.world.start(grid.id("s"));
             grid.wait(5);
         } else if request == 7 {
-            grid.wait(120);
+            grid.wait(25);
         }
     }
+    // The expiry mark comes to lie within a run of others' batches, and short of the log's end.
+    grid.wait(15);
     if is_off {
         grid.world.start(x);
     }
@@ -434,17 +436,26 @@ fn resume_after_each_pass(format: Format, addressed_only: bool, is_off: bool) {
 
 #[test]
 fn a_position_among_others_expired_batches_is_vouched_for_at_an_addressed_only_receiver() {
-    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(Format::Seven, true, is_off));
+    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(true, is_off));
 }
 
 #[test]
 fn and_at_an_ordinary_one() {
-    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(Format::Seven, false, is_off));
+    [true, false].into_iter().for_each(|is_off| resume_after_each_pass(false, is_off));
 }
 
 #[test]
 fn and_at_format_6() {
-    resume_after_each_pass(Format::Six, false, false);
+    let mut grid = Grid::new(keeping_little(Format::Six).mesh());
+    (1..=10).for_each(|request| assert!(grid.is_committed("s", request, &["y"], None)));
+    // Some of these begin while the expiry mark lies within the run.
+    for ticket in 0..45 {
+        let subscribe = Request::Subscribe { ticket, from: Start::At(1), credit: 99, timely: false };
+        grid.world.request(grid.id("x"), STREAM, subscribe);
+        let positions = after_passes(grid.wait(1));
+        assert!(matches!(positions.last(), Some(Start::After { next: 11, .. })), "{positions:?}");
+        assert!(!positions.iter().any(|it| matches!(it, Start::After { history: 0, .. })), "{positions:?}");
+    }
 }
 
 #[test]
