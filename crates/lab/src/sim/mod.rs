@@ -321,7 +321,7 @@ impl<'a> Simulation<'a> {
         for (&id, node) in &mesh.nodes {
             let sent =
                 mesh.neighbours(id).iter().map(|to| (mesh.link_name(to.link), world.sent_bytes(to.link, id)));
-            let cpu_us = (world.cpu_time(id) - self.idle_cpu[&id]).as_micros() as u64;
+            let cpu_us = world.cpu_time(id).saturating_sub(self.idle_cpu[&id]).as_micros() as u64;
             let usage = Usage { cpu_us, sent_bytes: sent.collect(), ..Usage::of(&world.counters(id)) };
             records.usage.insert(node.name.clone(), vec![usage]);
         }
