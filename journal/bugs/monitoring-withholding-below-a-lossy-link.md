@@ -18,9 +18,44 @@ Only monitors apply the rule, so no message and no plan changes.
 
 **What failed.** The first guess was that the relay's excuse lapses too soon, since its 3 s count from the last bad sample and not from the first good one. Counting them from the first good one mended none of the three seeds.
 
-**Left open.** With one more relay, `c`, between `b` and the receiver, the link from `c` was called `withholding` at 1 of 72 seeds. That run was not traced. Probably `c` lacks heartbeats too, and it has no loss of its own to report.
-`no_link_two_relays_below_one_that_loses_much_is_called_withholding` is its expected failure. A mend at the root would let a relay end a sample without a heartbeat.
-
 A source still settles charges the old way, so it may avoid the sound link for 30 s where there is another way. That costs time, and no batch.
 
 **Test.** `a_link_that_loses_much_is_not_called_withholding` in `sim/tests/mesh/blame.rs`, which now runs those three seeds too.
+
+## Further down
+
+**How it showed.** With one more relay, `c`, between `b` and the receiver, the link from `c` was called `withholding` at 6 of 200 seeds. `c` has no loss of its own to report, so the rule above did not cover it.
+
+**Cause.** We printed every node's tallies, and every report that the monitor heard. The two forms above had simply moved down a hop.
+
+- At seeds 57, 110, 129 and 194, `c` pleaded at once, and then took no sample for about 3 s. The receiver went on taking them, since it also learns how far the log reaches from flights and from the answers to its nonces. Both had passed through `c`, which took no notice.
+- At 103 and 111, `c` dropped its plea half a second before the receiver dropped its charge, or before it pleaded again.
+
+**Fix.** A relay now knows what its children know, and nobody waits for a sample that may not come. No byte on the wire changes. These are the six seeds with one rule at a time:
+
+| rule | seeds that still show it, of 6 |
+| --- | --- |
+| none | 6 |
+| A relay takes news of the log from the answers to nonces that it passes on | 2 |
+| It takes news from flights' headers | 0 |
+| If no second sample has come in 1 s, a relay that is charged names the inputs that brought half at most of the first | 2 (103 and 111) |
+| A monitor extends its 15 s to each relay that pleads and charges a neighbour which has them | 4 (all but 103 and 111) |
+| **all four** | 0 |
+
+The second alone mends these seeds, but it needs a flight to get through, and a very lossy link may pass none. The last two each mend one form and rest on no such luck. The first is needed [below a liar that passes nothing](monitoring-withholding-from-an-addressed-only-receiver.md).
+
+**A test that it broke.** With the first rule, `a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones` lost sessions at one of its shares. Of 40 shares from 0.75 to 0.95% of a core, the count of downs was off at 8 with the rule and at 7 without, so that test passes thinly either way.
+An overloaded relay now takes no news from answers, which overtake its queue of frames. It is shown as `overloaded` in any case. All 40 shares then end as they did before.
+
+**Result.** No link is called `withholding` at 150 seeds with two relays below the loss, or at 100 with four.
+
+**Cost.** A liar below a relay that is starved by loss could already hide by charging that relay. It now stays hidden until 15 s after that relay's last plea, without charging it again. It takes the relay's time, and not its own, so no ring of liars can prolong that.
+
+**Not chosen.**
+
+- *A monitor excuses every relay that pleads, while any link above it loses much.* Monitors hold no plans, so every link is above every relay, and one lossy link would hide all liars.
+- *It waits longer for such a plea.* The source plans round a liar after 1.5 s, the charge ends, and the liar is never shown.
+- *A relay pleads when a neighbour does.* Pleas would spread through a slow mesh, and each floods it.
+- *Every charge cites batches,* as an `addressed_only` receiver's does. That would be exact, but fails while flights take turns, and adds bytes to every charge.
+
+**Tests.** `no_link_two_relays_below_one_that_loses_much_is_called_withholding` runs four of the seeds, and its ignored sibling 343 at two depths. Seeds move with any change of timing, so the last two rules also have tests of their own in `protocol/src/mesh/tests.rs`.

@@ -7,7 +7,7 @@ use rankcast_plan::{Feed, Turn};
 use rankcast_topology::{LinkId, PublicKey};
 use rankcast_wire::{Counter, Outbox, Seq};
 
-use crate::route::Route;
+use crate::{Cited, Gaps, route::Route};
 
 /// The batches that the least turn is to have in a sample: several flights, however they fall.
 const TURN_SAMPLE: u64 = 48;
@@ -31,6 +31,10 @@ pub struct Tallies {
     /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
     /// between comparisons.
     pub sample: u64,
+    /// On a relay, if any receiver is `addressed_only`: what each usual input has owed, and did not bring in time.
+    pub missed: BTreeMap<LinkId, Gaps>,
+    /// There too: what came, and was too little to pass on.
+    pub spoiled: Gaps,
 }
 
 /// One inbound link's running totals.
@@ -42,6 +46,8 @@ pub struct Tally {
     pub came: u64,
     /// On a relay: those of them that came long after a heartbeat had spoken of them. A receiver counts none such as come.
     pub late: u64,
+    /// On an `addressed_only` receiver: the last own batches that it did not bring, or zeros.
+    pub cited: Cited,
     /// Whether its parent's last word is that it lacks time or room for the feed.
     pub is_short: bool,
     /// Packets that passed the seal, and then failed their root or had a false voucher.

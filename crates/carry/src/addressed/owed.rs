@@ -4,7 +4,7 @@
 //! does so itself, by sending others' batches or old ones.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -18,19 +18,24 @@ use crate::gate::Gate;
 const REMEMBERED: usize = 4096;
 /// How long after another way an uplink may bring a batch, beside the time that it takes on a narrow line.
 const LATE: Duration = Duration::from_millis(250);
+/// A batch is cited only this long after it turned up, by when the relays know whether they lacked it.
+const CITED_AFTER: Duration = Duration::from_millis(600);
 /// What a batch takes on a line beside twice its length, as parity and evidence.
 const OVERHEAD_BYTES: usize = 4_000;
 
 #[derive(Debug)]
 struct Seen {
     at: Time,
-    brought_by: SmallVec<[LinkId; 2]>,
+    /// Each link that has brought it, and whether in time.
+    brought_by: SmallVec<[(LinkId, bool); 2]>,
 }
 
 #[derive(Debug, Default)]
 pub struct Owed {
     seen: BTreeMap<Seq, Seen>,
     forgotten_below: Seq,
+    /// Those that may yet be cited, and from when, in the order in which they turned up.
+    recent: VecDeque<(Seq, Time)>,
     /// For each uplink that the plans use: the first number that it owes, and how many batches it has owed since the last heartbeat.
     uplinks: BTreeMap<LinkId, (Seq, u64)>,
 }
@@ -48,23 +53,27 @@ impl Owed {
                     continue;
                 }
                 self.uplinks.values_mut().for_each(|(from, owed)| *owed += u64::from(*from <= seq));
+                let slowest = self.uplinks.keys().map(|&link| crossing(batches, link, gate)).max();
+                self.recent.push_back((seq, now + CITED_AFTER.max(LATE + slowest.unwrap_or_default())));
             }
             let seen = self.seen.entry(seq).or_insert(Seen { at: now, brought_by: SmallVec::new() });
-            if let Some(link) = link.filter(|link| !seen.brought_by.contains(link)) {
-                seen.brought_by.push(link);
+            if let Some(link) = link.filter(|&link| seen.brought_by.iter().all(|&(by, _)| by != link)) {
+                let is_in_time = now.since(seen.at) <= allowed;
+                seen.brought_by.push((link, is_in_time));
                 let is_owed = self.uplinks.get(&link).is_some_and(|&(from, _)| from <= seq);
-                came += u64::from(is_owed && now.since(seen.at) <= allowed);
+                came += u64::from(is_owed && is_in_time);
             }
         }
         while self.seen.len() > REMEMBERED {
             self.forgotten_below = self.seen.pop_first().map_or(0, |(seq, _)| seq + 1);
         }
+        self.recent.drain(..self.recent.len().saturating_sub(REMEMBERED));
         link.inspect(|&link| gate.tallies.links.entry(link).or_default().came += came);
         is_news
     }
 
     /// At a heartbeat which says that the log reaches `next`, tallies what has been owed. An uplink that is new owes from there on.
-    pub fn committed(&mut self, next: Seq, gate: &mut Gate) {
+    pub fn committed(&mut self, next: Seq, gate: &mut Gate, now: Time) {
         let feeds = gate.newest_routes().flat_map(|route| &route.feeds).filter_map(|feed| feed.link);
         let mut planned = BTreeSet::from_iter(feeds);
         // While flights take turns among plans, only an uplink that all of them use owes every batch.
@@ -73,6 +82,14 @@ impl Owed {
             !gate.down.contains(&link) && gate.newest_routes().all(uses)
         });
         self.uplinks.retain(|link, _| planned.contains(link));
+        while let Some((seq, _)) = self.recent.pop_front_if(|(_, due)| *due <= now) {
+            let lacks = |link| self.seen.get(&seq).is_some_and(|it| !it.brought_by.contains(&(link, true)));
+            for (&link, _) in self.uplinks.iter().filter(|&(&link, &(from, _))| from <= seq && lacks(link)) {
+                let cited = &mut gate.tallies.links.entry(link).or_default().cited;
+                cited.rotate_right(1);
+                cited[0] = seq;
+            }
+        }
         let mut most = 0;
         for link in planned {
             let owed = std::mem::take(&mut self.uplinks.entry(link).or_insert((next, 0)).1);

@@ -119,6 +119,10 @@ pub struct Gate {
     /// The keys that far ends had earlier in their present sessions.
     former_keys: BTreeSet<(LinkId, PublicKey)>,
     committed: Option<Seq>,
+    /// The end of the furthest flight that has come.
+    pub furthest: Seq,
+    /// Whether a charge may cite single batches to this node.
+    keeps_gaps: bool,
     /// When it last heard that the log had grown.
     news_at: Time,
     lateness: Lateness,
@@ -139,6 +143,8 @@ impl Gate {
             down: BTreeSet::new(),
             former_keys: BTreeSet::new(),
             committed: None,
+            furthest: 0,
+            keeps_gaps: keeps_gaps(&identity.mesh, identity.node),
             news_at: Time(0),
             lateness: Lateness::default(),
             silence: Silence::default(),
@@ -147,6 +153,8 @@ impl Gate {
 
     /// Moves to a newer topology. A link that stays up has proved any new key that this gives its far end.
     pub fn set_mesh(&mut self, mesh: Mesh) {
+        self.keeps_gaps = keeps_gaps(&mesh, self.node);
+        self.tallies.missed.retain(|link, _| self.keeps_gaps && mesh.links.contains_key(link));
         let before = std::mem::replace(&mut self.mesh, mesh);
         let rekeyed =
             before.neighbours(self.node).iter().filter(|far| before.key(far.node) != self.mesh.key(far.node));
@@ -304,6 +312,14 @@ impl Gate {
         if evidence.is_some() || !packets.is_empty() {
             let (finished, came) = place.count(&packets);
             let fresh = (!came.is_empty()).then(|| self.window.get(&place.header)).flatten();
+            if let Some(fresh) = fresh.as_ref().filter(|_| self.keeps_gaps && !place.late) {
+                // A dormant feed stands in for any usual one, which may have been muted in its favour.
+                let stands_in = fresh.route.feeds[place.feed].is_dormant();
+                let floor = first_of_era(&self.mesh, self.stream, fresh.terms.header().first);
+                for (_, gaps) in self.tallies.missed.iter_mut().filter(|(id, _)| stands_in || **id == link) {
+                    came.iter().for_each(|at| gaps.came(floor, fresh.terms.header().seqs_of(at), out.now));
+                }
+            }
             let came =
                 fresh.map_or(came.iter().count() as u64, |it| it.terms.header().batches_in(came.iter()));
             let tally = self.tallies.links.entry(link).or_default();
@@ -383,6 +399,7 @@ impl Gate {
             out.count(Counter::Malformed, 1);
             return Err(State::Refused);
         };
+        self.furthest = self.furthest.max(terms.header().seqs().end);
         let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
         passed.opened.extend((!stale).then_some(Opened { flight, terms, route }));
         Ok(hash)
@@ -461,6 +478,7 @@ impl Gate {
             self.down.insert(link);
             self.inboxes.remove(&link);
             self.feeds.forget(link);
+            self.tallies.missed.remove(&link);
             self.tallies.links.entry(link).and_modify(|tally| tally.is_short = false);
         }
     }
@@ -525,6 +543,19 @@ impl Gate {
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
         self.tallies.unowed += if routes.is_empty() { news } else { 0 };
         self.tallies.expect(&routes, next - news..next, owe);
+        if self.keeps_gaps && news > 0 {
+            let usual =
+                |route: &Route| BTreeSet::from_iter(Feed::usual(&route.feeds).filter_map(|it| it.link));
+            // While flights take turns among plans, only an input that all of them use owes every batch.
+            let mut owing = self.window.newest_routes().map(usual).reduce(|a, b| &a & &b).unwrap_or_default();
+            owing.retain(|&link| owe(link) && !self.down.contains(&link));
+            let missed = &mut self.tallies.missed;
+            missed.iter_mut().filter(|(link, _)| !owing.contains(link)).for_each(|(_, gaps)| gaps.release());
+            let sent = first_of_era(&self.mesh, self.stream, next)..next;
+            owing
+                .into_iter()
+                .for_each(|link| missed.entry(link).or_default().expect(sent.clone(), now + transit));
+        }
     }
 
     pub fn tick(&mut self, out: &mut Outbox) {
@@ -545,6 +576,11 @@ impl Gate {
     pub fn held_bytes(&self) -> usize {
         self.inboxes.values().map(|inbox| inbox.held_bytes()).sum()
     }
+}
+
+fn keeps_gaps(mesh: &Mesh, node: NodeId) -> bool {
+    mesh.nodes.get(&node).is_some_and(|it| it.role == Role::Relay)
+        && mesh.nodes.keys().any(|&other| mesh.addressed_only(other).is_some())
 }
 
 /// The place in the route of the feed that a label claims to fill.

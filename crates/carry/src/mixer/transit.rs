@@ -397,6 +397,9 @@ impl Transit {
             relay.tallies.emitted += batches;
             let enough = pool.is_ready() || decoded.has(sheet.generation);
             relay.tallies.enough += batches * u64::from(enough);
+            if !relay.tallies.missed.is_empty() && (!enough || emitted.uncopied.has(sheet.generation)) {
+                relay.tallies.spoiled.add(header.seqs_of(sheet.generation), relay.out.now);
+            }
             relay.out.count(Counter::MixedShort, u64::from(!enough));
             if !enough {
                 relay.standby.beware(relay.out.now);

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rankcast_carry::Cited;
 use rankcast_topology::{LinkId, Mesh, Neighbour, NodeId, Rejected, Role, Signed, StreamId, Verified};
 use rankcast_wire::{Budget, Identity, LinkFault, Outbox, Time, Topic, encode};
 
@@ -303,6 +304,14 @@ impl Board {
         me.mesh.neighbours(me.node).iter().any(|far| {
             let mut findings = self.findings_of(&me.mesh, far.node..=far.node);
             findings.any(|((link, _), finding)| link == far.link && finding.withheld.contains(&stream))
+        })
+    }
+
+    /// The batches that neighbours cite in their charges against this node.
+    pub fn cited(&self, me: &Identity) -> impl Iterator<Item = (StreamId, Cited)> {
+        me.mesh.neighbours(me.node).iter().flat_map(|far| {
+            let cited = self.held.get(&far.node).into_iter().flat_map(|held| &held.findings.more.cited);
+            cited.filter(|(link, ..)| *link == far.link).map(|&(_, stream, cited)| (stream, cited))
         })
     }
 

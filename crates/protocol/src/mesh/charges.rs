@@ -109,10 +109,11 @@ impl Charges {
 }
 
 /// Relays that were starved behind an input which loses heavily. Such an input loses the heartbeats that end the
-/// relay's samples too, so the relay may name it seconds late, and drop its plea between two samples.
+/// samples of every relay below it too, so any of them may name its input seconds late, and drop its plea between two samples.
 #[derive(Default)]
 pub struct LossyInputs {
-    /// When a relay last pleaded of a stream, while it reported heavy loss from a neighbour.
+    /// When a relay last pleaded of a stream, while it reported heavy loss from a neighbour. One that pleads and charges
+    /// a neighbour which is listed takes that neighbour's time, so no ring of them can prolong it.
     pleaded: BTreeMap<(NodeId, StreamId, NodeId), Time>,
 }
 
@@ -123,16 +124,28 @@ impl LossyInputs {
             let inputs = lossy.filter(|far| matches!(far.role, Role::Relay | Role::Source));
             self.pleaded.extend(inputs.map(|far| ((relay, stream, far.node), now)));
         }
+        for (relay, stream) in board.starved() {
+            let charges =
+                board.findings_of(mesh, relay..=relay).filter(|(_, it)| it.withheld.contains(&stream));
+            for far in charges.filter_map(|((link, _), _)| mesh.neighbour(relay, link)) {
+                if let Some(at) = self.last_plea(far.node, stream, relay) {
+                    let known = self.pleaded.entry((relay, stream, far.node)).or_insert(at);
+                    *known = at.max(*known);
+                }
+            }
+        }
         self.pleaded.retain(|_, at| now.since(*at) < AFTERMATH);
     }
 
     /// Whether the sender has such an input, other than from its accuser. A liar gains nothing that it would not gain
     /// by charging that input, which is shown as lossy either way.
     pub fn explain(&self, mesh: &Mesh, ((link, accuser), stream): (Direction, StreamId)) -> bool {
-        mesh.neighbour(accuser, link).is_some_and(|far| {
-            let inputs = (far.node, stream, NodeId(0))..=(far.node, stream, NodeId(!0));
-            self.pleaded.range(inputs).any(|(&(.., from), _)| from != accuser)
-        })
+        mesh.neighbour(accuser, link).is_some_and(|far| self.last_plea(far.node, stream, accuser).is_some())
+    }
+
+    fn last_plea(&self, relay: NodeId, stream: StreamId, accuser: NodeId) -> Option<Time> {
+        let inputs = self.pleaded.range((relay, stream, NodeId(0))..=(relay, stream, NodeId(!0)));
+        inputs.filter(|&(&(.., from), _)| from != accuser).map(|(_, &at)| at).max()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rankcast_carry::Cited;
 use rankcast_plan::Loss;
 use rankcast_topology::{
     DeploymentId, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Tail, Verified,
@@ -27,6 +28,7 @@ impl Report {
             let modest = links.len() <= 2 * mesh.neighbours(report.node).len() + 8
                 && more.never_up.len().max(more.overloaded_senders.len()).max(more.held_down.len())
                     <= links.len()
+                && more.cited.len() <= links.iter().map(|(_, f)| f.withheld.len()).sum()
                 && starved.len() <= 255
                 && links.iter().all(|(_, f)| f.withheld.len() <= 255);
             mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
@@ -73,6 +75,9 @@ pub struct MoreFindings {
     /// From a source or a relay: the links to relays and keepers that are up again, and count as down as they have flapped.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub held_down: Vec<LinkId>,
+    /// Beside a charge by an `addressed_only` receiver, or one that passes its blame up: batches that the link did not bring.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub cited: Vec<(LinkId, StreamId, Cited)>,
 }
 
 impl Findings {
@@ -89,6 +94,18 @@ impl Findings {
     /// Each link that withholds, with each of its streams.
     pub fn charges(&self) -> BTreeSet<(LinkId, StreamId)> {
         self.links.iter().flat_map(|(link, it)| it.withheld.iter().map(|&stream| (*link, stream))).collect()
+    }
+
+    /// Adds a charge of withholding.
+    pub fn charge(&mut self, link: LinkId, stream: StreamId) {
+        let at = self.links.binary_search_by_key(&link, |&(link, _)| link).unwrap_or_else(|at| {
+            self.links.insert(at, (link, Finding::default()));
+            at
+        });
+        let withheld = &mut self.links[at].1.withheld;
+        if let Err(at) = withheld.binary_search(&stream) {
+            withheld.insert(at, stream);
+        }
     }
 
     /// Adds the finding of false packets to these links.

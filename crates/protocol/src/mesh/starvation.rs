@@ -7,6 +7,9 @@ use rankcast_wire::Time;
 
 /// How long being starved still excuses a node once it is fed again, if two samples take less.
 pub const EXCUSE: Duration = Duration::from_secs(3);
+/// A second sample may take seconds, as news is lost with the feed. A plea waits for it this long, which is less than
+/// a charge waits for the plea.
+const SECOND_SAMPLE: Duration = Duration::from_secs(1);
 
 /// The generations of one sample, at a node or on one of its links.
 #[derive(Clone, Copy)]
@@ -22,9 +25,11 @@ pub struct Starvation {
     /// Its last sign.
     pub at: Option<Time>,
     /// The links that last caused it, and when that sample began.
-    pub causes: (Vec<LinkId>, Time),
+    causes: (Vec<LinkId>, Time),
     caused_at: Time,
     last: BTreeMap<LinkId, Yield>,
+    /// When the last sample began and ended.
+    last_span: [Time; 2],
 }
 
 impl Starvation {
@@ -48,7 +53,22 @@ impl Starvation {
         if is_past(self.caused_at) {
             self.causes.0.clear();
         }
-        self.last = links;
+        (self.last, self.last_span) = (links, [began, now]);
+    }
+
+    /// The links to name as the cause, and from when they were.
+    pub fn blames(&self, now: Time) -> (Vec<LinkId>, Time) {
+        let [began, ended] = self.last_span;
+        if !self.causes.0.is_empty() || now.since(ended) < SECOND_SAMPLE {
+            return self.causes.clone();
+        }
+        let short = self.last.iter().filter(|(_, link)| 2 * link.good <= link.expected);
+        (short.map(|(&id, _)| id).collect(), began)
+    }
+
+    /// The links that owed anything in the last sample.
+    pub fn inputs(&self) -> impl Iterator<Item = LinkId> {
+        self.last.keys().copied()
     }
 
     fn causes(&self, node: Yield, links: &BTreeMap<LinkId, Yield>) -> Vec<LinkId> {

@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rankcast_carry::Tallies;
-use rankcast_plan::Plan;
+use rankcast_carry::{Tallies, Tally};
+use rankcast_plan::{Loss, Plan};
 use rankcast_topology::{Format, LinkId, Mesh, NodeId, Sample, Signed, StreamId, Verified};
 use rankcast_wire::{Action, Identity, Lane, Outbox, Time, Topic, decode, encode};
 
@@ -276,6 +276,51 @@ fn a_starved_relay_says_so_only_when_it_is_charged() {
     let bytes = encode(&Message::Report(first_report(&child, withheld(link))));
     let answer = said(&mut relay, Input::Message { link, topic: Topic::Gossip, bytes }, 1500);
     assert_eq!(answer.map(|findings| findings.starved), Some(vec![STREAM]));
+}
+
+#[test]
+fn a_starved_relay_names_its_input_though_no_second_sample_comes() {
+    let mesh = Sample::new().stream("s", &["a"]).receiver("x", &["a"]).mesh();
+    let (me, child) = (identity(&mesh, "a"), identity(&mesh, "x"));
+    let (mut relay, input) = (MeshLane::new(&me), uplinks(&me)[0]);
+    let link = mesh.neighbours(child.node)[0].link;
+    let links = [(input, Tally { expected: 16, came: 2, ..Tally::default() })].into();
+    let tallies = Box::new(Tallies { expected: 16, links, ..Tallies::default() });
+    said(&mut relay, Input::Note(Note::Tallies(STREAM, tallies)), 1000);
+    let bytes = encode(&Message::Report(first_report(&child, withheld(link))));
+    let plea = said(&mut relay, Input::Message { link, topic: Topic::Gossip, bytes }, 1700).unwrap();
+    assert_eq!((plea.charges().len(), plea.starved), (0, vec![STREAM]));
+    let later = said(&mut relay, Input::Health { links: Vec::new(), counters: Box::default() }, 2000);
+    assert_eq!(later.unwrap().charges(), [(input, STREAM)].into());
+}
+
+#[test]
+fn a_lossy_input_explains_the_charges_of_relays_that_passed_the_blame_up_to_it_for_a_while() {
+    let row = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c").link("c", "d");
+    let mesh = row.receiver("x", &["d"]).mesh();
+    let charge = |name: &str| {
+        let me = identity(&mesh, name);
+        ((mesh.neighbours(me.node)[0].link, me.node), STREAM)
+    };
+    let board = |reports: &[(&str, Option<Loss>)]| {
+        let mut board = Board::default();
+        for &(name, loss) in reports {
+            let ((link, _), _) = charge(name);
+            let mut findings = Findings { starved: vec![STREAM], ..withheld(link) };
+            findings.links[0].1.loss = loss;
+            board.publish(&identity(&mesh, name), findings, ms(0));
+        }
+        board
+    };
+    let mut lossy = super::charges::LossyInputs::default();
+    let mut explains = |board: Board, at| {
+        lossy.review(&mesh, &board, ms(at));
+        ["c", "d", "x"].map(|accuser| lossy.explain(&mesh, charge(accuser)))
+    };
+    assert_eq!(explains(board(&[("b", Some(Loss { permille: 450, burst: 1 }))]), 0), [true, false, false]);
+    assert_eq!(explains(board(&[("c", None), ("d", None)]), 10_000), [true; 3]);
+    assert_eq!(explains(board(&[]), 14_000), [true; 3]);
+    assert_eq!(explains(board(&[("c", None), ("d", None)]), 15_000), [false; 3]);
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! Judges this node's own inbound links, slowly enough that plans do not flap.
 
-use std::{collections::BTreeMap, mem::replace, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem::{replace, take},
+    time::Duration,
+};
 
-use rankcast_carry::Tallies;
+use rankcast_carry::{Cited, Gaps, Tallies};
 use rankcast_plan::Loss;
 use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Tail};
 use rankcast_wire::{LinkHealth, Time};
@@ -77,6 +81,8 @@ struct Seen {
     short_until: Time,
     /// For each stream that falls short: the first and the last of the samples running.
     short: BTreeMap<StreamId, (Time, Time)>,
+    /// The batches that a charge cites, and since when. Each change costs a report.
+    cited: BTreeMap<StreamId, (Cited, Time)>,
 }
 
 #[derive(Default)]
@@ -88,6 +94,9 @@ struct Stream {
     /// When something was last committed that no link owed.
     unowed_at: Time,
     starvation: Starvation,
+    /// As the latest tallies had them.
+    missed: BTreeMap<LinkId, Gaps>,
+    spoiled: Gaps,
 }
 
 #[derive(Default)]
@@ -211,8 +220,9 @@ impl Watch {
         }
     }
 
-    pub fn tallies(&mut self, id: StreamId, tallies: Tallies, now: Time) {
+    pub fn tallies(&mut self, id: StreamId, mut tallies: Tallies, now: Time) {
         let stream = self.streams.entry(id).or_default();
+        (stream.missed, stream.spoiled) = (take(&mut tallies.missed), take(&mut tallies.spoiled));
         // False packets wait for no sample, or their sender could keep back the heartbeats that end one.
         for (link, tally) in &tallies.links {
             let before = stream.judged.links.entry(*link).or_default();
@@ -265,6 +275,12 @@ impl Watch {
             let has_mended = expected > 0 && 4 * got > 3 * expected;
             if expected >= FEED_SAMPLE.0 && 2 * got < expected && !seen.is_down(now) {
                 let (first, last) = seen.short.entry(id).or_insert((now, now));
+                let stands = last.since(*first) >= SHORT_FOR && now.since(*last) < FEED_MEMORY;
+                let is_kept =
+                    seen.cited.get(&id).is_some_and(|&(_, at)| stands && now.since(at) < FEED_MEMORY);
+                if !is_kept && !tally.cited.contains(&0) {
+                    seen.cited.insert(id, (tally.cited, now));
+                }
                 (*first, *last) = (if now.since(*last) < FEED_MEMORY { *first } else { now }, now);
             } else if has_mended || !seen.short.get(&id).is_some_and(is_settling) {
                 seen.short.remove(&id);
@@ -279,22 +295,37 @@ impl Watch {
     /// Charges the links that starved this node of the streams which `findings` give as its excuse. One that was down
     /// or brought false packets has been reported for that.
     pub fn name_causes(&self, findings: &mut Findings, now: Time) {
-        let mut links = BTreeMap::from_iter(std::mem::take(&mut findings.links));
-        for (id, stream) in self.streams.iter().filter(|(id, _)| findings.starved.contains(id)) {
-            let (causes, since) = &stream.starvation.causes;
-            let unreported = |link: &&LinkId| {
+        for id in findings.starved.clone() {
+            let Some((causes, since)) = self.streams.get(&id).map(|it| it.starvation.blames(now)) else {
+                continue;
+            };
+            let unreported = |link: &LinkId| {
                 self.links
                     .get(link)
-                    .is_some_and(|seen| !seen.was_down(*since, now) && seen.false_at < Some(*since))
+                    .is_some_and(|seen| !seen.was_down(since, now) && seen.false_at < Some(since))
             };
-            for &link in causes.iter().filter(unreported) {
-                let withheld = &mut links.entry(link).or_default().withheld;
-                if let Err(at) = withheld.binary_search(id) {
-                    withheld.insert(at, *id);
-                }
+            causes.into_iter().filter(unreported).for_each(|link| findings.charge(link, id));
+        }
+    }
+
+    /// If this relay lacked every batch that a child cites, it was starved of them, and cites them to the inputs at fault.
+    pub fn look_up(&self, (id, cited): (StreamId, Cited), findings: &mut Findings, now: Time) {
+        let Some(Stream { missed, spoiled, starvation, .. }) = self.streams.get(&id) else { return };
+        let lacked = |gaps: &Gaps| cited.iter().all(|&seq| gaps.has(seq, now));
+        let mut causes =
+            Vec::from_iter(missed.iter().filter(|(_, gaps)| lacked(gaps)).map(|(&link, _)| link));
+        if causes.is_empty() && lacked(spoiled) {
+            causes.extend(starvation.inputs());
+        }
+        for link in causes {
+            findings.charge(link, id);
+            if !findings.starved.contains(&id) {
+                findings.starved.push(id);
+            }
+            if findings.more.cited.iter().all(|&(other, stream, _)| (other, stream) != (link, id)) {
+                findings.more.cited.push((link, id, cited));
             }
         }
-        findings.links = links.into_iter().collect();
     }
 
     pub fn findings(&self, now: Time) -> Findings {
@@ -319,12 +350,17 @@ impl Watch {
         let starved = self.streams.iter().filter(|(_, stream)| within(stream.starvation.at, FEED_MEMORY));
         let never_up = self.links.iter().filter(|(_, seen)| seen.never_up && seen.is_down(now));
         let held_down = self.links.iter().filter(|(_, seen)| seen.tells_of_hold && seen.is_held_down(now));
+        let links = Vec::from_iter(links.filter(|(_, finding)| *finding != Finding::default()));
+        let charges = links.iter().flat_map(|(link, it)| it.withheld.iter().map(|&id| (*link, id)));
+        let cited =
+            charges.filter_map(|(link, id)| Some((link, id, self.links[&link].cited.get(&id)?.0))).collect();
         Findings {
-            links: links.filter(|(_, finding)| *finding != Finding::default()).collect(),
+            links,
             starved: starved.map(|(&id, _)| id).collect(),
             more: Tail(MoreFindings {
                 never_up: never_up.map(|(&link, _)| link).collect(),
                 held_down: held_down.map(|(&link, _)| link).collect(),
+                cited,
                 unverifiable: within(self.unverifiable_at, MEMORY),
                 ..MoreFindings::default()
             }),

@@ -148,20 +148,30 @@ fn a_link_that_loses_much_is_not_called_withholding() {
     }
 }
 
-/// See journal/bugs/monitoring-withholding-below-a-lossy-link.md. Few seeds show it, and a change of timing moves them.
+/// Whether any link is called withholding, with these relays in a row below one that loses much.
+fn is_blamed_below_loss(relays: &[&str], seed: u64) -> bool {
+    let trunk = Sample::new().stream("s", &["a"]).link("a", "b");
+    let row = relays.windows(2).fold(trunk, |sample, pair| sample.link(pair[0], pair[1]));
+    let sample = row.receiver("x", &relays[relays.len() - 1..]).attach("m", Role::Monitor, &["a"]);
+    let mut rig = Rig::in_world(&sample, World::new(seed, Box::new(machine)));
+    rig.load(2000);
+    let jitter = std::time::Duration::from_millis(400);
+    rig.set("a", "b", Conditions { loss: 0.45, jitter, ..Conditions::default() });
+    rig.load(15_000);
+    logged(&rig).iter().any(|fault| fault.ends_with("withholding"))
+}
+
+/// See journal/bugs/monitoring-withholding-below-a-lossy-link.md. These seeds showed it, and a change of timing moves them.
 #[test]
-#[should_panic(expected = "known bug: a sound link is called withholding")]
 fn no_link_two_relays_below_one_that_loses_much_is_called_withholding() {
-    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
-    let sample = relays.receiver("x", &["c"]).attach("m", Role::Monitor, &["a"]);
-    for seed in 57..400 {
-        let mut rig = Rig::in_world(&sample, World::new(seed, Box::new(machine)));
-        rig.load(2000);
-        let jitter = std::time::Duration::from_millis(400);
-        rig.set("a", "b", Conditions { loss: 0.45, jitter, ..Conditions::default() });
-        rig.load(15_000);
-        let is_blamed = logged(&rig).contains("c>x: withholding");
-        assert!(!is_blamed, "known bug: a sound link is called withholding, at seed {seed}");
+    assert_eq!([57, 103, 110, 111].into_iter().find(|&seed| is_blamed_below_loss(&["b", "c"], seed)), None);
+}
+
+#[test]
+#[ignore = "it takes half an hour"]
+fn no_link_at_any_depth_below_one_that_loses_much_is_called_withholding_at_any_seed() {
+    for relays in [&["b", "c"][..], &["b", "c", "d", "e"]] {
+        assert_eq!((57..400).find(|&seed| is_blamed_below_loss(relays, seed)), None, "{relays:?}");
     }
 }
 

@@ -1,21 +1,27 @@
 //! What the parents of an `addressed_only` receiver send it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use rankcast_lab::{
     liar,
-    scenario::{Liar, LieKind},
+    scenario::{Amount, Liar, LieKind},
 };
 use rankcast_plan::report::Report;
 use rankcast_topology::{Format, Role, Sample, StreamId, draft::Capacity};
 use rankcast_wire::{
-    Counter, Event, Lane, LinkFault,
+    Action, Counter, Event, Lane, LinkFault,
     api::{Publish, Request},
 };
 
 use crate::{
-    rig::{Always, Rig, payload},
-    tamper::{lying, named, rig_with, suspected},
+    rig::{Always, Leave, Rig, payload},
+    tamper::{lying, named, rig_with, suspected, tampered},
 };
 
 /// `x` takes only what is addressed to it, over lines of 256 kbit/s from these nodes. `y` takes everything.
@@ -179,4 +185,91 @@ fn a_relay_that_cannot_decode_what_a_liar_sends_it_is_not_charged_for_that() {
     center.load(8, (1, 20));
     center.drain();
     assert!(!center.charged().contains(&"low>x".into()), "{:?}", center.charged());
+}
+
+/// The relays of `row` follow `r1`. The last of them feeds `x`, and so does `r2` unless the last is its `sole` uplink.
+fn below_r1(row: &[&str], sole: bool) -> Sample {
+    let row = [&["r1"], row].concat();
+    let sample = grid(&[row[row.len() - 1], "r2"][..2 - usize::from(sole)], (1000, 100));
+    row.windows(2).fold(sample, |sample, pair| sample.link(pair[0], pair[1]))
+}
+
+/// What is charged if a flight leaves every 20 ms, and the first of each `round` of them has a command for `x`. Each of the
+/// `liars` leaves out the one at its place in `aims`.
+fn charged_if_aimed(
+    sample: &Sample,
+    liars: &'static [&str],
+    aims: &[u64],
+    (round, commands): (u64, u64),
+) -> Vec<String> {
+    let omits = Arc::<[AtomicBool]>::from_iter(aims.iter().map(|_| false.into()));
+    let flags = omits.clone();
+    let mut center = Center::new(rig_with(sample, liars, move |honest, me, _| {
+        let (flags, name) = (flags.clone(), me.mesh.node_name(me.node));
+        let nth = liars.iter().position(|liar| *liar == name).unwrap();
+        tampered(honest, move |honest, input, out| {
+            honest.handle(input, out);
+            out.io.actions.retain(|it| !(matches!(it, Action::Frames { .. }) && flags[nth].load(Relaxed)));
+        })
+    }));
+    center.rig.world.kill(center.rig.id("y"));
+    for place in (0..round * commands).map(|step| step % round) {
+        omits.iter().zip(aims).for_each(|(omits, &aim)| omits.store(place == aim, Relaxed));
+        center.send(if place == 0 { "x" } else { "y" });
+        center.rig.wait(20);
+    }
+    center.drain();
+    center.charged()
+}
+
+#[test]
+fn a_relay_that_leaves_out_only_one_receivers_batches_is_reported_and_no_relay_below_it() {
+    for (row, sole) in [(&["l1"][..], false), (&["l1", "l2", "l3"], false), (&["l1", "l2"], true)] {
+        assert_eq!(charged_if_aimed(&below_r1(row, sole), &["r1"], &[0], (10, 25)), ["r1>l1"], "{row:?}");
+    }
+}
+
+#[test]
+fn that_others_batches_did_not_reach_a_relay_does_not_excuse_it() {
+    assert_eq!(charged_if_aimed(&below_r1(&["l1"], false), &["l1", "r1"], &[0, 5], (10, 25)), ["l1>x"]);
+}
+
+#[test]
+fn a_relay_that_is_sent_no_heartbeat_and_no_flight_is_not_charged_for_that() {
+    let leave = Arc::new(Leave::default());
+    let liar = Liar { kind: LieKind::Omit, amount: Amount::Share(1.0), ..Liar::errors("r1".into(), 2) };
+    let log = leave.clone();
+    let mut center = Center::new(rig_with(&below_r1(&["l1"], true), &["r1"], move |honest, me, lane| {
+        liar::wrap(honest, me, lane, 1, &[(liar.clone(), log.clone())])
+    }));
+    center.rig.world.kill(center.rig.id("y"));
+    center.load(2, (1, 0));
+    leave.0.store(u32::MAX, Relaxed);
+    center.load(14, (1, 0));
+    assert_eq!(center.charged(), ["r1>l1"]);
+}
+
+/// A charge takes two samples of four batches, which end within 10 s of each other.
+#[test]
+#[should_panic(expected = "known bug: the withholder is not reported")]
+fn a_relay_that_withholds_a_command_every_three_seconds_is_reported() {
+    let charged = charged_if_aimed(&below_r1(&[], false), &["r1"], &[0], (150, 10));
+    assert_eq!(charged, ["r1>x"], "known bug: the withholder is not reported");
+}
+
+/// A relay cannot tell which of its inputs had the turn for a flight that never came.
+#[test]
+#[should_panic(expected = "known bug: the relay below the withholders is blamed")]
+fn a_relay_whose_inputs_take_turns_is_not_charged_for_what_they_leave_out() {
+    let mut sample =
+        grid(&["l1"], (200, 48_000)).link("s", "r3").link("r1", "l1").link("r2", "l1").link("r3", "l1");
+    sample.draft.links.retain(|link| !link.ends.contains(&"y".into()));
+    sample = sample.link("l1", "y");
+    for (relay, mbit) in [("r1", 60.0), ("r2", 60.0), ("r3", 40.0)] {
+        let link = sample.draft.links.iter_mut().find(|link| link.ends == [relay, "l1"]).unwrap();
+        (link.capacity_mbit, link.loss) = (Some(Capacity::Both(mbit)), 0.01);
+    }
+    assert!(Report::new(&sample.mesh()).streams[0].turns > 1);
+    let charged = charged_if_aimed(&sample, &["r1", "r2"], &[0, 0], (10, 40));
+    assert!(!charged.contains(&"l1>x".into()), "known bug: the relay below the withholders is blamed");
 }
