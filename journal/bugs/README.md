@@ -470,9 +470,11 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [Sound links were reported as `withholding` after a cut further up](monitoring-withholding-after-a-cut.md)
 - [Sound links were reported as `withholding` after a `log restart`](monitoring-withholding-after-a-log-restart.md)
 - [A sound link below a very lossy one showed as `withholding`](monitoring-withholding-below-a-lossy-link.md)
+- [Withholding from an `addressed_only` receiver was blamed on the wrong link](monitoring-withholding-from-an-addressed-only-receiver.md)
 
 ## The lab
 
+- [Seven known issues got their expected failures](known-issues-get-tests.md)
 - [A seed did not always replay its run](lab-a-seed-does-not-always-replay.md)
 - [The lab's liar hid its packets at the full rate](lab-liar-hid-its-packets.md)
 - [The lab's liar panicked after a change of `t`](mesh-labs-liar-panics-at-a-new-t.md)

@@ -232,6 +232,23 @@ mod tests {
         sample.mesh()
     }
 
+    /// See journal/bugs/known-issues-get-tests.md.
+    #[test]
+    #[should_panic(expected = "known bug: mail may take more than the node's memory")]
+    fn the_mail_that_may_wait_for_a_busy_relays_threads_fits_its_memory() {
+        let sample = (0..6).fold(Sample::new(), |it, number| it.stream(&format!("s{number}"), &["r"]));
+        let mut sample = (0..12).fold(sample, |it, number| it.receiver(&format!("x{number}"), &["r"]));
+        sample.draft.streams.iter_mut().for_each(|stream| stream.rate = 2_200);
+        sample.draft.nodes.iter_mut().for_each(|node| (node.cores, node.memory_mb) = (Some(12), Some(280)));
+        let mesh = sample.mesh();
+        let node = mesh.node_named("r").unwrap();
+        let workers = place(&mesh, node, None).workers;
+        let frames =
+            |worker| mail_budgets(&mesh, node, usize::MAX, (worker, workers))[Class::Frames as usize];
+        let mb = (0..workers).map(frames).sum::<usize>() / 1_000_000;
+        assert!(mb < 280, "known bug: mail may take more than the node's memory: {mb} MB");
+    }
+
     /// Each stream's worker, with those that send for it.
     fn workers(mesh: &Mesh, name: &str, threads: u8) -> Vec<(usize, Vec<usize>)> {
         let (node, threads) = (mesh.node_named(name).unwrap(), NonZeroU8::new(threads));

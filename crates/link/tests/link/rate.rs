@@ -172,6 +172,24 @@ fn a_link_that_fades_to_a_few_datagrams_a_second_under_its_feed_stays_up() {
     }
 }
 
+/// The first datagram after the fade takes longer to cross than a busy link may be silent.
+#[test]
+#[should_panic(expected = "known bug: a fade takes the link down")]
+fn a_short_link_that_fades_to_a_few_datagrams_a_second_stays_up() {
+    let (mut pair, _) = link(1, |_| {});
+    pair.run_busy(ms(1_000));
+    pair.line = [Some(40_000); 2];
+    for _ in 0..30 {
+        pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_400]); 3]);
+        pair.run(ms(100));
+    }
+    assert_eq!(
+        pair.ends[0].changes.len() + pair.ends[1].changes.len(),
+        2,
+        "known bug: a fade takes the link down"
+    );
+}
+
 #[test]
 fn a_full_link_sends_by_need_and_starves_nothing() {
     let (mut pair, _) = link(1, |terms| terms.capacity = Some(8_000_000));

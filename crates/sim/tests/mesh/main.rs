@@ -23,6 +23,7 @@ mod monitoring;
 mod others_batches;
 mod own_counts;
 mod parts;
+mod plans;
 mod positions;
 mod put_back;
 mod rebuilt;

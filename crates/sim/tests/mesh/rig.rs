@@ -83,7 +83,15 @@ impl Rig {
     }
 
     pub fn in_world(sample: &Sample, world: World) -> Self {
-        let mut rig = Self {
+        let mut rig = Self::idle(sample, world);
+        sample.draft.nodes.iter().for_each(|node| rig.start(&node.name));
+        rig.wait(2000);
+        rig
+    }
+
+    /// One in which no node has started.
+    pub fn idle(sample: &Sample, world: World) -> Self {
+        Self {
             world,
             mesh: sample.mesh(),
             events: Vec::new(),
@@ -91,10 +99,7 @@ impl Rig {
             delivered: BTreeMap::new(),
             answer: None,
             batch_bytes: 3000,
-        };
-        sample.draft.nodes.iter().for_each(|node| rig.start(&node.name));
-        rig.wait(2000);
-        rig
+        }
     }
 
     pub fn id(&self, name: &str) -> NodeId {

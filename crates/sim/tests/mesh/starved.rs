@@ -75,6 +75,20 @@ fn a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones() {
     assert_eq!(behind, 5, "it was not starved");
 }
 
+/// See journal/bugs/links-starved-relay-loses-sessions.md.
+#[test]
+#[should_panic(expected = "known bug: a starved relay loses sessions")]
+fn a_relay_that_has_a_twentieth_of_the_time_that_it_needs_keeps_its_sessions() {
+    let mut rig = Rig::new(&hub(12));
+    rig.world.set_cpu_share(rig.id("a"), Some(0.001));
+    rig.load(10_000);
+    assert_eq!(
+        rig.world.counters(rig.id("a"))[Counter::LinkDowns],
+        0,
+        "known bug: a starved relay loses sessions"
+    );
+}
+
 /// Returns the worst delay of a batch.
 fn keeps_and_starts_sessions(cpu_share: f64) -> Duration {
     let mut rig = Rig::new(&hub(12));
