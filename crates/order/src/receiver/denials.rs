@@ -24,6 +24,8 @@ const MOST_HELD: usize = 256;
 struct Asking {
     end: Seq,
     attempts: u8,
+    /// When it was last sent.
+    sent: Option<Time>,
     next_attempt: Time,
 }
 
@@ -70,7 +72,12 @@ impl Denials {
         let is_answered = self.held.iter().any(answers);
         let awaits = self.are_offered && !is_answered && now >= self.unanswered_until;
         if awaits {
-            self.asking.entry(seqs.start).or_insert(Asking { end: seqs.end, attempts: 0, next_attempt: now });
+            self.asking.entry(seqs.start).or_insert(Asking {
+                end: seqs.end,
+                attempts: 0,
+                sent: None,
+                next_attempt: now,
+            });
         }
         awaits
     }
@@ -78,7 +85,13 @@ impl Denials {
     /// Sends the questions that are due on every uplink. Returns whether it has given them up instead.
     pub fn ask(&mut self, routes: &Routes, out: &mut Outbox) -> bool {
         let now = out.now;
-        for (&first, asking) in self.asking.iter_mut().filter(|(_, asking)| asking.next_attempt <= now) {
+        for (&first, asking) in &mut self.asking {
+            // With no uplink the way counts as the longest. So the pause is worked out anew, and ends soon after a cut does.
+            let pause = routes.two_round_trips().max(HEARTBEAT / 2);
+            asking.next_attempt = asking.sent.map_or(now, |sent| sent + pause);
+            if now < asking.next_attempt {
+                continue;
+            }
             if asking.attempts == ATTEMPTS || routes.mesh.badge(routes.node).is_none() {
                 self.unanswered_until = now + routes.mesh.retention / 2;
                 self.asking.clear();
@@ -86,7 +99,7 @@ impl Denials {
             }
             send_question(first..asking.end, asking.attempts, routes, out);
             asking.attempts += 1;
-            asking.next_attempt = now + routes.two_round_trips().max(HEARTBEAT / 2);
+            (asking.sent, asking.next_attempt) = (Some(now), now + pause);
         }
         false
     }

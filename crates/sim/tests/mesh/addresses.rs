@@ -286,6 +286,26 @@ fn a_receiver_that_was_off_gives_a_gap_just_for_its_own_expired_batches() {
 }
 
 #[test]
+fn a_denial_that_was_asked_for_with_no_uplink_comes_as_soon_as_one_is_back() {
+    let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
+    let (x, r) = (grid.id("x"), grid.id("r"));
+    grid.world.start(x);
+    grid.world.request(
+        x,
+        STREAM,
+        Request::Subscribe { ticket: 0, from: Start::At(1), credit: 0, timely: false },
+    );
+    grid.wait(2);
+    grid.world.kill(r);
+    grid.wait(1);
+    grid.world.request(x, STREAM, Request::Credit { ticket: 0, credit: u32::MAX });
+    assert!(causes(grid.wait(1)).is_empty());
+    grid.world.start(r);
+    // Whatever follows the gap waits for it, and expires meanwhile.
+    assert_eq!(causes(grid.wait(2)), TOLD_APART);
+}
+
+#[test]
 fn whom_expired_batches_were_for_outlasts_every_writer_and_every_keepers_disk() {
     let mut grid = with_expired_batches(Format::Seven, |grid| grid.world.kill(grid.id("x")));
     grid.world.kill(grid.id("s"));
