@@ -1,24 +1,9 @@
-//! The README's known issues about links. Each test asserts the right behaviour, and is expected to fail.
+//! Known issues of links whose capacity is not rightly declared. Each test asserts the right behaviour, and is expected to fail.
 
 use bytes::Bytes;
 use rankcast_wire::{Time, Topic};
 
 use crate::pair::{LANE, Pair, ms};
-
-/// A full datagram then takes 300 ms, which is longer than a busy link may be silent.
-#[test]
-#[should_panic(expected = "known bug: the link went down")]
-fn a_short_busy_link_stays_up_as_it_fades_to_40_kbit() {
-    let mut pair = Pair::settled(|_| {});
-    pair.run_busy(ms(2_000));
-    pair.assert_never_down();
-    (pair.line[0], pair.queue) = (Some(40_000), ms(50));
-    for _ in 0..100 {
-        pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_400]); 10]);
-        pair.run(ms(50));
-        assert_eq!(pair.up(), [true; 2], "known bug: the link went down");
-    }
-}
 
 #[test]
 #[should_panic(expected = "known bug: a long queue")]
