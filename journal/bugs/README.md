@@ -478,5 +478,5 @@ Each entry says how one bug showed, its cause, and the fix or why there is none.
 - [A seed did not always replay its run](lab-a-seed-does-not-always-replay.md)
 - [The lab's liar hid its packets at the full rate](lab-liar-hid-its-packets.md)
 - [The lab's liar panicked after a change of `t`](mesh-labs-liar-panics-at-a-new-t.md)
-- [starved-relays-repair-too-little](starved-relays-repair-too-little.md): Starved relays behind lossy links spent most of their time on reading pings, and let thousands of owed batches expire.
+- [starved-relays-repair-too-little](starved-relays-repair-too-little.md): Starved relays behind lossy links spent most of their time on reading pings, and let thousands of owed batches expire. Open where losses come in long runs.
 - [a-denial-waits-8-s-after-a-cut](a-denial-waits-8-s-after-a-cut.md): A question that went into a cut was repeated only after 8 s, while owed batches expired.

@@ -26,7 +26,7 @@ A patched simulator added up each node's work by its cost. This is one relay fro
 | *reads, counted* | *24,767* | *15,495* | *3,501* |
 | *batches served* | *230* | *726* | *about 1,100* |
 
-So 70% of the time went on small datagrams, and 42% even in a good seed. Nearly all were **pings:** over 820,000 in the run, and 115,000 on one link.
+So 70% of the time went on small datagrams, and 42% even in a good seed. Most were **pings:** over 820,000 were sent in the run, and 115,000 on one link.
 
 A link that loses a tenth follows an unanswered ping with 16 in each round trip, to [outlast a run of losses](36-heavy-loss-on-a-long-trunk.md). That round trip was the path's least, 2 ms, and 3 ms for the hosts. So a receiver sent 3,000 pings a second
 for as long as its cursor was unacknowledged, and half as many after each 64. But the acknowledgement was late, and not lost. The relay had to read the pings first, which made it later still. A seed was bad if that loop wound up.
@@ -47,10 +47,29 @@ Each end already says in its pulses how long packets wait for its thread, up to 
 
 With 5% of a core nothing expires, and seed 2's slowest batch went from 14.5 s to 8.3.
 
-Shorter trains (the reverted commit "Thin pings out after two mean runs of losses") gain a little more here, and `long-bursts-on-a-long-trunk` held its 256 seeds with them. But a quiet link sees only the ends of runs. If it has measured runs of 2, its pings are a second apart after some 35,
+Shorter trains (289e8611, reverted) gain a little more here, and `long-bursts-on-a-long-trunk` held its 256 seeds with them. But a quiet link sees only the ends of runs. If it has measured runs of 2, its pings are a second apart after some 35,
 and the first run of 30 then stops it for long. They also do nothing for a starved neighbour where runs really are long. So we left them out.
 
 A starved node reports no lag for a link that it has read nothing from in 100 ms, so some trains still start at the full pace. About an eighth of the pings remain.
 
 **Tests.** The scenario is back in `scenarios/` with its limits unchanged. All its 48 seeds hold, with 9,600 expired on average.
 In `a_neighbour_that_is_short_of_time_is_not_flooded_with_pings_over_a_lossy_link`, 100 requests took 13,194 datagrams, and take 1,159.
+
+## What stays open
+
+We tried the scenario with its losses in runs of 20, and **that still loses owed batches:** 4,723, 3,913 and 1,458 on seeds 1 to 3. Seed 2 lost 14,464 before the mend. At the default `keep_s`, seeds 1 and 2 lose nothing.
+It is `scenarios/failing/starved-relays-and-runs-of-losses.toml`.
+
+Pings are not the cause, as it fails with no trains at all. The two relays serve about 30,000 batches, and the receivers get about 14,500. Spares are counted for independent losses, so a long run takes a whole answer, which is then sent again whole.
+A model of the wire alone gives these figures for an answer of 34 frames:
+
+| carriage | answers that arrive | frames for each that does |
+| --- | --- | --- |
+| 26 spares | 59% | 101 |
+| 35 spares, as now | 69% | 101 |
+| 66 spares | 87% | 115 |
+| 35 spares, with four answers interleaved | 78% | 88 |
+| sending only what is missing | all | 57 |
+
+So no number of spares helps, and interleaving helps little. A mend would have the child say how many pieces it lacks, as top-ups do, which changes the wire.
+The model explains the loss of 31% of the answers, and not of half. We did not trace the rest. From 50 s on, at the edge of expiry, the relays are also idle for up to a seventh of the time.
