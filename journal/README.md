@@ -216,6 +216,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [recoverable](recoverable.md): One rule says which batches are owed. The two checkers had disagreed, and both were wrong.
 - [budgets](budgets.md): CI counts each role's work for a batch. A cost that grows by a few percent fails the build.
 - [quick-ci](quick-ci.md): CI's parts run side by side. It had taken 35 minutes.
+- [release-0.7](release-0.7.md): What was checked before releasing 0.7.0. The README's first command and the package's build were both broken.
 - [outside-checks](outside-checks.md): What the second checker found in each release.
 - [changed-tests](changed-tests.md): A second reading of the tests that changed after df1fb0e.
 - [changed-tests-0.7-applications](changed-tests-0.7-applications.md): The same for 0.7: subscribers, gateways and ages.

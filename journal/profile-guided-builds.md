@@ -23,7 +23,7 @@ A build against itself gave 0.98 to 1.02. The measured meshes are `scenarios/ben
 | the same, both without the lab, as packaged | full | 0.86 to 0.90 | 0.79 to 0.83 | 0.92 to 0.94 | 0.83 to 0.88 |
 | | lone | 0.78 to 0.79 | 0.76 to 0.77 | 0.88 to 0.90 | 0.83 to 0.84 |
 
-The last two rows ran two whole meshes side by side, three times and twice. Two of the twelve such runs with a profile gave no figure, as the script failed on the profiled build's mesh. Its error was not kept.
+The last two rows ran two whole meshes side by side, three times and twice. Two of the twelve such runs with a profile gave no figure, as the script failed on the profiled build's mesh. Its error was not kept. [Ports that collide](#the-two-runs-without-a-figure) are the likely cause.
 
 - **The packaged build gains as much.** A profile finds functions by names that depend on every library's features, so that build compiles the lab's library too, and leaves it unlinked.
 - **A relay gains least,** as over half of its time is in libraries' kernels and in Linux.
@@ -41,3 +41,27 @@ The last two rows ran two whole meshes side by side, three times and twice. Two 
 | `SCHED_BATCH`, or relays pinned two to a core | The tail grew. |
 
 Code that a profile shows as never run is built for size. So the script leaves out what the training did not reach, and the kernels for other processors.
+
+## The two runs without a figure
+
+The fear was a crash that only a profiled build has. The script (`try/up.py` in 408cc1de) ran again with its errors kept, on two copies of a profiled f143d95a. All 20 runs, or 40 meshes, gave their figures, on four crowded cores.
+
+The first runs had started six meshes at once, beside five of the lab. `init` takes free ports from the kernel and lets them go, so another `init` can get the same ones before `up` binds them.
+With six started at once, 3 of 360 meshes refused to start, each with "is already in use". The script threw that message away, and would then fail as it did. So this is a way to get that failure, though not proof that it was the cause, and the rate is below two in twelve.
+No crash was seen. `init` stays as it is, as the refusal is loud and names the port.
+
+## Some profiles crashed the compiler
+
+**How it showed.** `packaging/build-deb` at 7bcd90e3 ended with a SIGSEGV in rustc 1.95, in `TargetMachine::getSymbol`. The same code had just built with another run's profile. CI makes no profiled build, so it could not see this.
+
+**Finding it.** The same profile crashed again. With `-Csave-temps`, the one empty object was a module of `aws-lc-rs`, and `opt-22 -passes='thinlto<O3>' -verify-each` crashed on its 42 KB alone, in a second.
+The first guess was an indirect call whose profile listed the target 0 three times. But it crashed without that too. `llvm-reduce` left one allocation and the fill that follows it.
+
+**Cause.** Link-time optimisation imports `__rust_alloc_zeroed` into the module. The inliner inlines its last call, and marks it for deletion. Dead store elimination then folds `__rust_alloc` and a `memset`, in another function, into a new call of it. That call points into freed memory.
+It takes a module where one allocation is inlined and the other is not, which the profile decides. Without the attribute that allows the fold, `opt` does not crash.
+
+| option | verdict |
+| --- | --- |
+| Train again after a crash | No. A call into freed memory need not always crash. |
+| Leave `aws-lc-rs` out of the profile | It mends this module, and any other could be next. |
+| **Mark `__rust_alloc_zeroed` as `noinline`** | The inliner then never deletes it. It costs at most a jump for each zeroed allocation, which was not measured. |
