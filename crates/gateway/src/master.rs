@@ -70,7 +70,7 @@ pub async fn run(
         return Err(FileError { cause, ..row.clone() }.into());
     }
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
-    info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
+    info!(stations = stations.len(), "listening at {}", listener.local_addr()?);
     let masters = Arc::new(Semaphore::new(MOST_MASTERS));
     let receivers = stations.values().map(|(receiver, _)| receiver.clone());
     tokio::spawn(sender.clone().watch_receivers(receivers.collect()));

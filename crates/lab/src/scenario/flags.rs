@@ -61,8 +61,8 @@ pub struct Flags {
     // Off by default: see `File::real_links`.
     #[arg(long)]
     real_links: bool,
-    /// How much redundancy plans carry
-    #[arg(long, value_parser = ["lean", "n-1"], ignore_case = true)]
+    /// The topology's `plan`, which has no effect
+    #[arg(long, hide = true, value_parser = ["lean", "n-1"], ignore_case = true)]
     plan: Option<String>,
     /// The highest error rank that decoding corrects [default: 4]
     #[arg(long = "t", value_name = "T")]
