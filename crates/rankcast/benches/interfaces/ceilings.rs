@@ -62,10 +62,14 @@ pub fn run(runtime: &Runtime) {
         committing::plain(runtime, grid, payload, COUNT, committing::WINDOW)
     });
     rates("publish, command line", &|payload| timed(|| write_command(grid, payload)));
-    if let Some(python) = env::var_os("PYTHON") {
-        rates("subscribe, Python", &|_| in_python(Command::new(&python), "receiver-1", None, grid));
-        rates("consume, Python", &|_| in_python(Command::new(&python), "receiver-1", Some(new_name()), grid));
-        rates("publish, Python", &|_| in_python(Command::new(&python), "source-1", None, grid));
+    for (language, variable, arguments) in
+        [("Python", "PYTHON", &["-c", include_str!("client.py")][..]), ("C", "C_CLIENT", &[])]
+    {
+        let Some(program) = env::var_os(variable) else { continue };
+        let run = |node, consumer| self_timed(Command::new(&program).args(arguments), node, consumer, grid);
+        rates(&format!("subscribe, {language}"), &|_| run("receiver-1", None));
+        rates(&format!("consume, {language}"), &|_| run("receiver-1", Some(new_name())));
+        rates(&format!("publish, {language}"), &|_| run("source-1", None));
     }
     for mut service in services {
         service.kill().and_then(|()| service.wait()).unwrap();
@@ -132,7 +136,7 @@ fn new_name() -> String {
 /// Acknowledges each reply, and waits for the answer.
 async fn consume_plain(grid: &Path, payload: &Bytes) {
     let holder = Some(proto::Holder { name: new_name(), started_us: 1, ..Default::default() });
-    let starts = vec![Start::Now("north".into()).into()];
+    let starts = vec![Start::Oldest("north".into()).into()];
     let first = proto::SubscribeRequest { starts, holder: holder.clone(), ..Default::default() };
     let mut stub = plain_stub(&grid.join("receiver-1")).await;
     let mut replies = stub.consume(tokio_stream::iter([first])).await.unwrap().into_inner();
@@ -210,12 +214,9 @@ fn write_command(grid: &Path, payload: &Bytes) {
     assert!(child.wait().unwrap().success());
 }
 
-/// The script times itself, which leaves out the interpreter's start.
-fn in_python(mut python: Command, node: &str, consumer: Option<String>, grid: &Path) -> Duration {
-    let python = python
-        .current_dir(grid)
-        .args(["-c", include_str!("client.py"), node, &COUNT.to_string()])
-        .args(consumer);
-    let seconds = String::from_utf8(python.stderr(Stdio::inherit()).output().unwrap().stdout).unwrap();
+/// The client times itself, which leaves out an interpreter's start.
+fn self_timed(client: &mut Command, node: &str, consumer: Option<String>, grid: &Path) -> Duration {
+    let client = client.current_dir(grid).args([node, &COUNT.to_string()]).args(consumer);
+    let seconds = String::from_utf8(client.stderr(Stdio::inherit()).output().unwrap().stdout).unwrap();
     Duration::from_secs_f64(seconds.trim().parse().unwrap())
 }

@@ -2,7 +2,7 @@
 //!
 //!     cargo bench -p rankcast --bench interfaces -- [ceilings] [committing] [latency] [BYTES...]
 //!
-//! `PYTHON` names an interpreter that has the Python client, to time that too.
+//! `PYTHON` names an interpreter that has the Python client, and `C_CLIENT` a build of `client.c`, to time those too.
 
 mod ceilings;
 mod committing;
