@@ -206,6 +206,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 ## The manual
 
 - [manual](manual.md): Each term has one sense, and hard rules have examples. It also says where the code and its libraries disagreed.
+- [manual-figures](manual-figures.md): The manual's figures, measured again for 0.7.0, beside those that they replaced. The benchmark of interfaces had been broken.
 
 ## The lab and the tests
 

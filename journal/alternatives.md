@@ -176,3 +176,17 @@ Below, *cores* is the servers' and clients' processor time. *Wire* is the IP byt
 | | NATS, republishing, CUBIC | 500 | 29, 27, 19 | 8 | 2.2 | 1.04 | 1,000: 56, 46, 29 |
 
 At 3,000 a second, rankcast fell seconds behind.
+
+## Narrow lines, at 68c2eb49
+
+These have [the manual's method](../docs/alternatives.md#narrow-lines), on a quieter host than the manual's runs. On 2 Mbit/s, parity gave rankcast the lower p99, since TCP must send a lost command again.
+At normal priority on that host's busy disk, NATS's p99 on 2 Mbit/s was 20 to 1,329 ms, and rankcast's, whose keepers sync, 302 to 339 ms.
+
+| lines, and commands a second | system | median, ms | p99 of each run, ms | slowest of all, ms | kbit/s toward it | with no commands |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 Mbit/s, 10 | rankcast | 10 | 22, 22, 21 | 141 | 218 | 14 |
+| | NATS | 8 | 56, 23, 115 | 346 | 23 | 0 |
+| | NATS, tuned TCP | 8 | 30, 31, 31 | 113 | 23 | 0 |
+| 64 kbit/s, 1 | rankcast | 118 | 321, 261, 244 | 330 | 33 | 12 |
+| | NATS | 42 | 71, 329, 77 | 330 | 2.3 | 0 |
+| | NATS, tuned TCP | 42 | 110, 108, 48 | 121 | 2.3 | 0 |

@@ -22,6 +22,21 @@ A model that had not read the code then read the manual, and followed the tutori
 
 **The changelog** keeps each release's steps and breaks, since a stopped mesh can upgrade from any release. Its lists of fixed bugs went, and git has them. It fell from 10,700 words to 4,400.
 
+## A second reader
+
+Another model that had not read the code followed the later pages with a release build. It ran the tutorial, `plan`, `import`, `doctor`, `why`, the console, the examples of receipts, and the runbooks for a dead disk, a takeover, a halted log and a named relay. Every one of those commands worked.
+
+| what it found | what we did |
+|---|---|
+| The example of `plan` said 50.35 times, where the command printed 60.50. | It is the real output again. |
+| The page said that a source admits 1.2 times the declared rate for good. Since nodes declare their cores, it can be twice. | The table follows `admission.rs`. |
+| The example of `why` had a substation called `ridge`, which is a relay on every other page. | It is a real run, with the tutorial's relays. |
+| "Named", "lies", "starved", "notice" and "copies" each had a second meaning in the later pages. | Each keeps the glossary's. |
+| The glossary lacked line, hop, detour, parity, signed copy, decline, stalled, reader, evidence, entry links and the lab's words. | It has them. |
+| Nobody could follow dormant feeds, the spreading of children or a shaper's test from the rules alone. | The first has an example, and the others say who does what. |
+
+`trace` marks a receiver that was no addressee with "(passes it)", and counts it in "received by 1 of 2". That puzzled the reader, but stays, as scripts may match it.
+
 ## Where the code and its libraries disagreed
 
 The same review listed eight such places.
