@@ -1,6 +1,6 @@
 # Seven known issues got their expected failures
 
-Each was in the README with no test. None is mended. All figures are simulated, and each test has a case without the fault, or a figure for one.
+Each was in the README with no test. None is mended. All figures are simulated.
 
 | issue | its test | what it shows |
 | --- | --- | --- |

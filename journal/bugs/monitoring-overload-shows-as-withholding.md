@@ -20,3 +20,7 @@ A receiver could carry the report, but would never replace it, so a `down` in it
 At first a link still showed as `withholding`, because that news waited for the receiver's share of reports. It now goes at once. The cost is two messages of 2 B for each receiver and spell.
 
 **Tests.** The last four of `sim/tests/mesh/starved.rs`, and `a_withholder_that_says_it_is_overloaded_is_still_reported_and_planned_around`.
+
+**The word ended before its charge.** On saturated real cores, a source's sound link was logged as `overloaded`, and 4.5 s later as `withholding`. A parent's word that it had ended a feed for a shortage held for 3 s, and a charge that no sample withdraws stands for 10. The word now holds for 10 s more, which changes only the name under which a link is shown.
+We found that by reading, and `a_parents_word_of_a_shortage_lasts_as_long_as_the_charge_that_it_explains` shows it. The records hold no reports, so we do not know that it was the cause there.
+It does not explain all that those three runs logged: one link was `withholding` 18 ms after it was `overloaded`, and another was so at once. **That is not traced.**

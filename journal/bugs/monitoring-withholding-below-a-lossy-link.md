@@ -47,7 +47,10 @@ The second alone mends these seeds, but it needs a flight to get through, and a 
 **A test that it broke.** With the first rule, `a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones` lost sessions at one of its shares. Of 40 shares from 0.75 to 0.95% of a core, the count of downs was off at 8 with the rule and at 7 without, so that test passes thinly either way.
 An overloaded relay now takes no news from answers, which overtake its queue of frames. It is shown as `overloaded` in any case. All 40 shares then end as they did before.
 
-**Result.** No link is called `withholding` at 150 seeds with two relays below the loss, or at 100 with four.
+**Result.** In the simulator no link is called `withholding` at 150 seeds with two relays below the loss, or at 100 with four, in 9 s of loss each. Those runs came before the exception for overloaded relays. The ignored test's 343 seeds have not been run to their end.
+
+**It is not closed.** On real processes, with three relays below the loss and three receivers, a sound link was still called `withholding` in 2 of 12 runs, and in 0 of 7 without these rules. In one it was the link to a receiver with no subscriber, 2.3 s after the loss began.
+That is not traced. Our guess is that the relay left the feed with a short sample still open. It then expects nothing more, so it never ends that sample and never pleads, while its receiver's one short sample counts as a charge. The thing to try is to end a sample when the node leaves the feed.
 
 **Cost.** A liar below a relay that is starved by loss could already hide by charging that relay. It now stays hidden until 15 s after that relay's last plea, without charging it again. It takes the relay's time, and not its own, so no ring of liars can prolong that.
 

@@ -27,9 +27,14 @@ A last relay that leaves out the receiver's batches is still shown if the relay 
 
 **Cost.** Relays keep gaps only in a mesh that has such a receiver. A lying receiver that guesses three batches which a trunk really failed to bring within the last minute can get that trunk shown and avoided.
 
+## Inputs that take turns
+
+A relay cannot tell which of its inputs had the turn for a flight that never came, so it keeps no gaps for those, and was still blamed. Passing the charge to all of them would blame the sound ones, and a plea that names none would hide any liar.
+So the receiver, which holds the plans, expects nothing of an uplink unless every turn feeds that uplink by the same links. That trades a wrong report for a missing one. The exact mend would cite each batch's turn too, and have headers say which numbers a turn has had.
+
 ## What stays open
 
 Both have expected failures in `sim/tests/mesh/extracts.rs`.
 
-- **A relay whose inputs take turns** cannot tell which of them had the turn for a flight that never came. It keeps no gaps for those, and is still blamed if they leave out over half of the receiver's batches and under a quarter of the stream. A mend would cite each batch's turn too, and have headers say which numbers a turn has had.
+- **An uplink that is fed by turns** is not reported for what it withholds from such a receiver.
 - **Sparse commands.** A charge takes two samples of four batches that end within 10 s of each other. So a withholder goes unreported if the receiver has a batch only every 3 s. The batches come all the same, by its other line or by repair.

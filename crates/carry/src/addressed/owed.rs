@@ -8,11 +8,12 @@ use std::{
     time::Duration,
 };
 
+use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Generation, Seq, Time};
 use smallvec::SmallVec;
 
-use crate::gate::Gate;
+use crate::{gate::Gate, route::Route};
 
 /// Any older batch counts as seen.
 const REMEMBERED: usize = 4096;
@@ -76,10 +77,11 @@ impl Owed {
     pub fn committed(&mut self, next: Seq, gate: &mut Gate, now: Time) {
         let feeds = gate.newest_routes().flat_map(|route| &route.feeds).filter_map(|feed| feed.link);
         let mut planned = BTreeSet::from_iter(feeds);
-        // While flights take turns among plans, only an uplink that all of them use owes every batch.
+        // While flights take turns among plans, only an uplink that all of them feed by the same links owes every batch.
+        // No other could tell which of its inputs had the turn for a flight that never came, and pass the blame up.
         planned.retain(|&link| {
-            let uses = |route: &crate::route::Route| route.feeds.iter().any(|feed| feed.link == Some(link));
-            !gate.down.contains(&link) && gate.newest_routes().all(uses)
+            let mut turns = gate.newest_routes().zip(gate.newest_routes().skip(1));
+            !gate.down.contains(&link) && turns.all(|(one, next)| way_to(link, one) == way_to(link, next))
         });
         self.uplinks.retain(|link, _| planned.contains(link));
         while let Some((seq, _)) = self.recent.pop_front_if(|(_, due)| *due <= now) {
@@ -104,6 +106,19 @@ impl Owed {
     pub fn link(&mut self, link: LinkId) {
         self.uplinks.remove(&link);
     }
+}
+
+/// An uplink, if a route uses it, and the links that usually feed it.
+fn way_to(link: LinkId, route: &Route) -> BTreeSet<LinkId> {
+    let (mut links, mut stages) = (BTreeSet::new(), BTreeSet::new());
+    let mut open = Vec::from_iter(route.feeds.iter().filter(|feed| feed.link == Some(link)));
+    while let Some(feed) = open.pop() {
+        links.extend(feed.link);
+        if let Some(stage) = route.plan.plan.stage(feed.parent).filter(|_| stages.insert(feed.parent)) {
+            open.extend(Feed::usual(&stage.feeds));
+        }
+    }
+    links
 }
 
 fn crossing(batches: &Generation, link: LinkId, gate: &Gate) -> Duration {

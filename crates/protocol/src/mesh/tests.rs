@@ -295,6 +295,28 @@ fn a_starved_relay_names_its_input_though_no_second_sample_comes() {
 }
 
 #[test]
+fn a_parents_word_of_a_shortage_lasts_as_long_as_the_charge_that_it_explains() {
+    let mesh = Sample::new().stream("s", &["a"]).receiver("x", &["a"]).mesh();
+    let (me, mut watch) = (identity(&mesh, "x"), super::watch::Watch::default());
+    let link = mesh.neighbours(me.node)[0].link;
+    watch.set_mesh(&mesh, me.node, ms(0));
+    watch.link(link, true, ms(0));
+    assert!(!watch.is_short(link, ms(0)));
+    for second in 1..=2 {
+        let links = [(link, Tally { expected: 50 * second, is_short: true, ..Tally::default() })].into();
+        watch.tallies(
+            STREAM,
+            Tallies { expected: 50 * second, links, ..Tallies::default() },
+            ms(1000 * second),
+        );
+    }
+    let charged =
+        (2..30).map(|second| ms(1000 * second)).filter(|&at| !watch.findings(at).charges().is_empty());
+    assert_eq!(Vec::from_iter(charged.map(|at| watch.is_short(link, at))), [true; 10]);
+    assert!(!watch.is_short(link, ms(30_000)));
+}
+
+#[test]
 fn a_lossy_input_explains_the_charges_of_relays_that_passed_the_blame_up_to_it_for_a_while() {
     let row = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c").link("c", "d");
     let mesh = row.receiver("x", &["d"]).mesh();

@@ -77,7 +77,7 @@ struct Seen {
     /// The far end's key, and when it last sealed false bytes.
     key: Option<PublicKey>,
     false_at: Option<Time>,
-    /// Until when the far end's word that it lacks time or room for a feed explains a charge.
+    /// Until when the far end's word that it lacks time or room for a feed is recent.
     short_until: Time,
     /// For each stream that falls short: the first and the last of the samples running.
     short: BTreeMap<StreamId, (Time, Time)>,
@@ -138,9 +138,11 @@ impl Watch {
         self.links.get(&link).is_some_and(|seen| seen.up)
     }
 
-    /// Whether the far end has lately ended a feed for a shortage.
+    /// Whether the far end has ended a feed for a shortage, so lately that a charge may still stand for that.
     pub fn is_short(&self, link: LinkId, now: Time) -> bool {
-        self.links.get(&link).is_some_and(|seen| now < seen.short_until)
+        self.links
+            .get(&link)
+            .is_some_and(|seen| seen.short_until > Time(0) && now < seen.short_until + FEED_MEMORY)
     }
 
     /// Call it before each input. Time in which this node did not run is not held against neighbours that have yet to appear.

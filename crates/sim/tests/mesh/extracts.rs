@@ -257,10 +257,8 @@ fn a_relay_that_withholds_a_command_every_three_seconds_is_reported() {
     assert_eq!(charged, ["r1>x"], "known bug: the withholder is not reported");
 }
 
-/// A relay cannot tell which of its inputs had the turn for a flight that never came.
-#[test]
-#[should_panic(expected = "known bug: the relay below the withholders is blamed")]
-fn a_relay_whose_inputs_take_turns_is_not_charged_for_what_they_leave_out() {
+/// Three narrow links to `x`'s uplink take turns, so that relay cannot tell which owed a flight that never came.
+fn fed_by_turns() -> Sample {
     let mut sample =
         grid(&["l1"], (200, 48_000)).link("s", "r3").link("r1", "l1").link("r2", "l1").link("r3", "l1");
     sample.draft.links.retain(|link| !link.ends.contains(&"y".into()));
@@ -270,6 +268,18 @@ fn a_relay_whose_inputs_take_turns_is_not_charged_for_what_they_leave_out() {
         (link.capacity_mbit, link.loss) = (Some(Capacity::Both(mbit)), 0.01);
     }
     assert!(Report::new(&sample.mesh()).streams[0].turns > 1);
-    let charged = charged_if_aimed(&sample, &["r1", "r2"], &[0, 0], (10, 40));
-    assert!(!charged.contains(&"l1>x".into()), "known bug: the relay below the withholders is blamed");
+    sample
+}
+
+#[test]
+fn a_relay_whose_inputs_take_turns_is_not_charged_for_what_they_leave_out() {
+    let charged = charged_if_aimed(&fed_by_turns(), &["r1", "r2"], &[0, 0], (10, 40));
+    assert!(!charged.contains(&"l1>x".into()), "{charged:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the withholder is not reported")]
+fn a_relay_whose_inputs_take_turns_is_reported_for_what_it_leaves_out_itself() {
+    let charged = charged_if_aimed(&fed_by_turns(), &["l1"], &[0], (10, 25));
+    assert_eq!(charged, ["l1>x"], "known bug: the withholder is not reported");
 }
