@@ -65,3 +65,5 @@ It takes a module where one allocation is inlined and the other is not, which th
 | Train again after a crash | No. A call into freed memory need not always crash. |
 | Leave `aws-lc-rs` out of the profile | It mends this module, and any other could be next. |
 | **Mark `__rust_alloc_zeroed` as `noinline`** | The inliner then never deletes it. It costs at most a jump for each zeroed allocation, which was not measured. |
+
+With that mark on the program's crate, the profile that had crashed twice built whole.
