@@ -52,7 +52,7 @@ and the first run of 30 then stops it for long. They also do nothing for a starv
 
 A starved node reports no lag for a link that it has read nothing from in 100 ms, so some trains still start at the full pace. About an eighth of the pings remain.
 
-**Tests.** The scenario is back in `scenarios/` with its limits unchanged. All its 48 seeds hold, with 9,600 expired on average.
+**Tests.** The scenario is back in `scenarios/` with its limits unchanged. All its 48 seeds hold, with 9,600 expired on average. So do seeds 49 to 112 at cfc15091, with 7,172 to 10,970 expired.
 In `a_neighbour_that_is_short_of_time_is_not_flooded_with_pings_over_a_lossy_link`, 100 requests took 13,194 datagrams, and take 1,159.
 
 ## What stays open
