@@ -230,7 +230,7 @@ The last ones had three to five cores each, on a machine with a load of 15 to 14
 
 That check of a record covered exact bytes, order, recovery, ages, sealing, receipts and replies. It left out the full load, the codec, failover's timing, snapshots, access, links, the C client, connectors, tools and bounds.
 No tester has tried the mends of three of those last four finds, which their scripts now pass.
-The lead ran that check of a record twice more on 8997223f, with power cuts and damaged disks. With 24,814 acknowledgements and 311,518 deliveries, no rule broke. It noted ages up to 1.9 s too high, unknown ages, and 33 fresh batches that were called stale. Those were not traced.
+That check of a record ran twice more on 8997223f, with power cuts and damaged disks. With 24,814 acknowledgements and 311,518 deliveries, no rule broke. It noted ages up to 1.9 s too high, unknown ages, and 33 fresh batches that were called stale. Those were not traced.
 The log's nemesis passed 11,440 new seeds at 56b343be. Of 7,675 at e4732ab1, seed 7100104 fails. Its trace has both holders' disks emptied within 3 s, and nobody has checked whether that excuses it.
 Nobody has tried the embedded receiver, the real systemd units, relays that forge receipts, or a run of hours.
 
@@ -240,7 +240,7 @@ An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenar
 
 ### 1688cc2b: the release's product code
 
-The same 16 runs, on the release build, with seeds from 61090801. The lead ran the checker's script. All ran at once on 32 cores, of which the host had just been taking 20 to 35% away. **Ten held, and six broke.** No delivery was wrong or out of order.
+The same 16 runs, on the release build, with seeds from 61090801. They used the checker's script. All ran at once on 32 cores, of which the host had just been taking 20 to 35% away. **Ten held, and six broke.** No delivery was wrong or out of order.
 
 | broke | how | the same seed, with only these six running |
 | --- | --- | --- |
