@@ -86,9 +86,6 @@ pub struct Work {
     pub sending: f64,
     /// The same for all of a source's keepers.
     pub logging: f64,
-    /// What else a source spends: waking for each batch, and on each keeper's copy and reports. The choice of threads
-    /// leaves it out, as its limits were tuned without it.
-    pub writing: f64,
     /// A feed's bytes a second, with IP headers.
     pub feed_bytes: f64,
     /// What a source sends to all its keepers, or a keeper takes.
@@ -116,8 +113,6 @@ impl Work {
             Role::Monitor => 0.0,
         };
         let keepers = if role == Role::Source { stream.keepers.len() as f64 } else { 0.0 };
-        let waking = |count| Cost::WAKE.cores(count, 0.0) + Cost::ROUND.cores(count, 0.0);
-        let keeping = Cost::OUTPUT.cores(flights, tariff.fetched()) + waking(flights);
         Self {
             own,
             making: if matches!(role, Role::Source | Role::Relay) {
@@ -127,7 +122,6 @@ impl Work {
             },
             sending: moving(Cost::SEND, feed_bytes),
             logging: keepers * moving(Cost::SEND, tariff.fetched()),
-            writing: if role == Role::Source { waking(rate) + keepers * keeping } else { 0.0 },
             feed_bytes,
             log_bytes: if role == Role::Keeper { 1.0 } else { keepers } * tariff.fetched(),
         }
@@ -199,7 +193,6 @@ impl Machine {
                 making: sum(|it| it.making),
                 sending: sum(|it| it.sending),
                 logging: sum(|it| it.logging),
-                writing: sum(|it| it.writing),
                 feed_bytes: sum(|it| it.feed_bytes),
                 log_bytes: sum(|it| it.log_bytes),
             },
@@ -210,8 +203,7 @@ impl Machine {
 
     /// The cores that it needs with so many whole feeds to send.
     pub(crate) fn cores(&self, children: f64) -> f64 {
-        let Work { own, making, logging, writing, sending, .. } = self.work;
-        own + making + logging + writing + sending * children
+        self.work.own + self.work.making + self.work.logging + self.work.sending * children
     }
 
     /// The larger of the shares that so many `cores` and `bytes` a second take of what it declares, if it declares either.

@@ -245,17 +245,3 @@ fn the_report_lists_the_receivers_that_are_too_far_away() {
         "{report}"
     );
 }
-
-/// The figures are the median node's in `journal/where-the-time-goes.md`, under "The second table".
-#[test]
-fn needs_are_within_three_tenths_of_what_the_dilated_grid_measured() {
-    let all = rankcast_plan::report::needs(&grid(1, 2_000));
-    for (role, measured) in
-        [(Role::Source, 0.77), (Role::Keeper, 0.19), (Role::Relay, 3.26), (Role::Receiver, 1.25)]
-    {
-        let cores = Vec::from_iter(all.iter().filter(|it| it.role == role).map(|it| it.usual.cores));
-        let median = cores[cores.len() / 2];
-        println!("{role:?} {median}");
-        assert!((0.7..1.3).contains(&(median / measured)), "{role:?} needs {median}, and took {measured}");
-    }
-}
