@@ -122,12 +122,13 @@ Cells have the simulated seeds that lose owed batches. All are the scenario with
 
 | fade | before | the parent holds on | and the search is bounded |
 | --- | --- | --- | --- |
-| as it is | about 1% | seed 46 holds | seed 46 holds |
+| as it is | about 1% | seed 46 holds | 0 of 1,008 |
 | 20 ms of delay | 2 of 8 | 0 of 24 | 0 of 24 |
 | 100 ms | 3 of 8 | 0 of 24 | not run |
 | 100 ms, on the last hop | 3 of 12 | 0 of 12 | 0 of 24 |
-| 100 ms and 64 kbit/s, which is `near-shaper-fades-to-a-trickle` | 7 of 12 | 3 of 12 | 0 of 24 |
+| 100 ms and 64 kbit/s, which is `near-shaper-fades-to-a-trickle` | 7 of 12 | 3 of 12 | 0 of 24, and 0 of 48 on 3b5c9e99 |
 
+The 1,008 are seeds 1 to 192 and 1,025 to 1,840, on 3b5c9e99. We had meant to run 2,048, and lacked the processor time. The scenario's own sweep has 48 seeds again, as before it failed.
 We did not sweep the search without the parent's part. By the table above, it would still miss the allowance on short links.
 
 **Real lines.** These are from `scripts/shaped-lines.sh` on a busy host, with one run for each backlog: frames, and then messages.
