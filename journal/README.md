@@ -199,7 +199,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [grid-on-hosts](grid-on-hosts.md): The whole grid on 100 machines.
 - [quarter-grid-on-hosts](quarter-grid-on-hosts.md): A quarter of the grid on 15 hosts.
 - [whole-grid-on-hosts](whole-grid-on-hosts.md): The whole grid on 54 hosts.
-- [full-load-on-hosts](full-load-on-hosts.md): Two questions for 54 hosts, and what their rehearsal found in the lab.
+- [full-load-on-hosts](full-load-on-hosts.md): On 54 hosts the full load did not last through three faults, and real time kept up with 350 a second.
 - [alternatives](alternatives.md): How Zenoh and NATS were compared fairly.
 - [beside-aeron](beside-aeron.md): The same for Aeron.
 

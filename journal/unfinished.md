@@ -1,5 +1,6 @@
 # Work that waits in the history
 
+Two losses are open: [starved relays under long runs of losses](bugs/starved-relays-repair-too-little.md), and [laggards that stand still at the full load](full-load-on-hosts.md#does-the-full-load-last).
 The commits below are ancestors of main, but **none of their changes is in its files.** Take one up with `git cherry-pick`.
 
 | commits | what they do | what was seen | what is left |
