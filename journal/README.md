@@ -187,6 +187,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 
 - [where-the-time-goes](where-the-time-goes.md): The main job's latency, by phase and by hop.
 - [node-loads](node-loads.md): Plans, threads and sizes that follow what nodes declare.
+- [whole-grid-dilated](whole-grid-dilated.md): The whole scenario keeps every promise in dilated time, and misses 50 ms.
 - [death-in-the-grid](death-in-the-grid.md): Why a relay's death in the loaded grid still takes over 75 ms.
 - [baselines](baselines.md): The two commits that later ones are measured against.
 - [targets](targets.md): Where the speed targets stood, at four commits.

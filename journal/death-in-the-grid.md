@@ -1,7 +1,7 @@
 # A relay's death in the loaded grid
 
 **Target.** No batch of `scenarios/bench/whole-grid-death.toml` takes over 75 ms. **It is missed.** On a quarter of the grid, the best run's slowest batch took 287 ms, and 34 of 225 receivers had one over 75.
-Every delivery was exact in every run. The whole grid has not been run with a death.
+Every delivery was exact in every run. The whole grid [was run later](whole-grid-dilated.md).
 
 **This entry's mends are not in the product,** which has only [another form](#in-the-simulator) of the one for standbys. They change timing, and were ready too late for the sweeps of seeds that such a change needs. The product is the first row of [the runs](#the-runs). The mends lie in the history, just before the commit "Take back the mends for a death in the grid until they are swept".
 

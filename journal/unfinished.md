@@ -6,6 +6,7 @@ The commits below are ancestors of main, but **none of their changes is in its f
 | commits | what they do | what was seen | what is left |
 | --- | --- | --- | --- |
 | 09f00f9a, d00768a8, 3f774ba3 | A new plan leads its flights. Mail to senders counts a flight once. Detours are called at once. | [On busy hosts](death-in-the-grid.md), 2 of 12 seeds pass 50 ms, where 5 did. | The sweeps, and each gain by itself. |
+| c913075e | A source's needs count its wake-ups and its keepers' copies. | [`rankcast plan` gives it 0.61 cores](whole-grid-dilated.md#the-planners-table), and about 0.5 without. | Clippy, the other crates' tests and the sweeps. |
 | 2aa7d721 | The log's beats go unacknowledged. | A keeper's lone flight costs 0.84 to 0.90. | Two tests failed with it. |
 | 48f6da55 | Heavy loss's late acknowledgements are no queue. | The slowest batch after a spell of loss falls from 8.6 to 7.4 s, simulated. | The sweeps of long trunks. |
 | 5c685291 | A floor under the window of a link that stalls. | It held in the simulator, and still lost batches on real processes. | It lost. |
