@@ -226,6 +226,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [changed-tests-0.7-log](changed-tests-0.7-log.md): The same for its log, operators and formats.
 - [changed-tests-0.7-later](changed-tests-0.7-later.md): The same for the later mends, by two readers.
 - [changed-tests-0.7-speed](changed-tests-0.7-speed.md): The same for its speed work and `addressed_only` receivers, with an attack that found a stall of 8 s.
+- [changed-tests-0.7-release](changed-tests-0.7-release.md): The same for its last mends, its budgets and the lab's checker.
 - [trying-the-later-mends](trying-the-later-mends.md): One try at each of those, on real processes. It found a loss and a wrong answer.
 - [undoing-the-fixes-to-addresses](undoing-the-fixes-to-addresses.md): Which tests of addresses fail without their fixes. Eight of 64 switches had no test, and now have.
 - [recording-without-a-repair](recording-without-a-repair.md): Why the fuzzers' recording lost its only repair.

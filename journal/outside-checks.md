@@ -2,6 +2,119 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Release 0.7.0
+
+A model that wrote none of the code ran the third judge on 22 real nodes, with 16 Python clients, and ran `checker/run`. The nodes had four Zen 5 cores and the clients two, on a machine with a load of 80 to 250.
+The release's product code is f1a5e224. Builds are optimized, without a profile, and those marked "no LTO" carry about a quarter less.
+
+**One loss was found, and is mended. Sound links can still be called `withholding`.** No run delivered wrong bytes or another's batch, skipped in silence, gave a false receipt or named an honest relay.
+On f1a5e224, seven runs had 195,067 batches acknowledged and 1,435,291 delivered.
+
+### The load
+
+Runs of 10 s without faults showed what the four cores carry. The rate is the first stream's, and a second has a tenth of it.
+
+| batches | `within_ms` | loss | tried: rate, and median delay | taken as 70% |
+| --- | --- | --- | --- | --- |
+| 1 B to 48 KB, half of them large | 250 | none | 800 at 0.05 s; 1,000 at 3.9 s | 600 to 700 |
+| the same | 50 | 1% | 500 at 0.2 s; 550 at 1.6 s; 800 at 2 s | 330 to 380 |
+| the same, no LTO | 50 | 1% | 280 at 0.08 s; 400 at 0.2 s; 600 at 4.6 s | 280 |
+
+Those limits moved with the machine's other work, so a run is at 60 to 80%. With large batches the cores were still 80 to 99% busy, as smaller flights cost more for each batch.
+Seven batches in ten are addressed, some to a group whose members change every few seconds. Two to four of the four receivers are `addressed_only`, and faults turn that on and off. `keep_s` and `retention_s` are 35, but for seed 123.
+
+### The promises
+
+The judge has [the rules of the earlier runs](#toward-070), and these. Each but the last was shown to break on a doctored record.
+
+| promise | judged by |
+| --- | --- |
+| A connected receiver with room gets every acknowledged batch. **A notice of expiry is no excuse.** | each gap, against the faults and each node's processor time |
+| After `apply`, batches go by the new groups. | all readers, receipts and the history must fit one version that a batch can have gone by |
+| A liar within t is named within 5 s of its 20th lie. | the liar's own record of each lie, and the monitor's events |
+| Errors above t are refused and reported, and none within t is refused. | receivers' events |
+| A dead link is reported, and no sound one is called corrupting, down or withholding. | all nodes' events |
+| A node keeps within `memory_mb`, or else 864 MiB. | each process's peak resident size |
+| Entry links include one that a lie crossed, and only a liar's links are suspected. | the same records |
+
+### The runs
+
+Each seed ran once, with 45 to 85 s of load. *Crashes* are kills, pauses, cuts, the death of a whole log, and old or empty disks. *Plots* are one or two relays that omit, drop, delay, spoil repairs or lie about feeds. *Returns* are outages of 28 and 42 s, beside writers' deaths and killed clients.
+
+| build | run | seed | rate | acknowledged | delivered | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7bcd90e3, no LTO | liars within and above t, pauses, cuts | 101 | 280 | 16,836 | 113,000 | broke the first draft of the rule on room |
+| | returns | 102 | 280 | 17,400 | 116,768 | the same |
+| | sealed: crashes, plots | 103 | 280 | 15,338 | 125,484 | two faults of the judge |
+| | `checker/run` | 201 | 250 | 18,432 | 128,937 | held |
+| | `checker/run --commands` | 202 | 250 | 13,222 | 57,800 | its own consumer was too slow |
+| 7bcd90e3 | liars, with no quarantine | 111 | 700 | 42,320 | 319,824 | memory; entry links above t |
+| | returns | 112 | 700 | 45,186 | 331,300 | **owed batches were lost;** memory; wrong blame |
+| | sealed: crashes, plots | 113 | 380 | 20,919 | 153,395 | held |
+| | plots, pauses, cuts | 114 | 380 | 22,894 | 162,351 | held |
+| | small batches: receivers away for 28 and 50 s | 121 | 400 | 37,538 | 282,188 | held |
+| | liars, receivers' faults | 122 | 700 | 42,176 | 270,638 | wrong blame |
+| | crashes, failovers, spares, backups | 123 | 380 | 22,290 | 173,851 | held |
+| | `checker/run` | 203 | 500 | 29,818 | 211,862 | held |
+| cfc15091, no LTO | overloaded: full batches, liars | 131 | 300 | 17,557 | 104,598 | room; a lag had not ended; wrong blame |
+| | overloaded: returns | 132 | 500 | 28,759 | 163,293 | wrong blame |
+| | small batches: three receivers away for 39 s, plots | 133 | 200 | 14,292 | 97,289 | held, but the harness failed to make a cut |
+| | sealed: crashes, blackouts, plots, new keys | 134 | 280 | 13,591 | 88,783 | room |
+| | overloaded: sick disks, takeovers, a restart order | 135 | 500 | 30,132 | 204,694 | wrong blame |
+| f1a5e224 | liars within t, with no quarantine | 141 | 600 | 36,086 | 278,437 | memory |
+| | returns | 142 | 600 | 39,144 | 294,227 | memory |
+| | sealed: crashes, a plot, new keys | 143 | 330 | 15,217 | 127,808 | held |
+| | small batches: three receivers away for 39 s, failovers | 144 | 200 | 14,014 | 101,027 | held |
+| | overloaded on purpose, and beside CI: full batches | 146 | 600 | 28,844 | 162,724 | room |
+| | beside CI: crashes, liars within and above t | 151 | 500 | 25,955 | 221,075 | held |
+| | `checker/run` | 204 | 500 | 35,807 | 249,993 | held |
+
+In the third judge's runs, the monitor named each liar that signed errors within t at most 0.22 s after its first lie. Those above t brought refusals. Most were named within 1.4 s, but one took 14 s and one was never named, which the promise allows.
+
+### What was found
+
+**A subscriber stood still for 8 s after a short cut, and lost what expired meanwhile.** In seed 112, a timely subscriber at the edge of expiry met a cut of 1.6 s. It then got a gap over about 4,000 numbers, which its receiver had just fetched for another subscriber. Only the new rule on room saw it.
+Our guess, that it waited for batches which it had asked for, was wrong, and seven small meshes and nine simulated ones built on that guess showed nothing. It had asked for a denial while it had no uplink, and [waited 8 s to ask again](bugs/a-denial-waits-8-s-after-a-cut.md). 93ba176a mends it.
+
+**Sound links are called `withholding`. This is open,** and cost no batch. We saw it in three settings:
+
+- Below a link that loses 45% and jitters by 400 ms, after the mend for that: in 1 of 7 runs on idle cores, and 1 of 8 on starved ones. Seven runs before the mend did not show it.
+- On full cores, in five of the runs above and two overloaded ones without faults. None of f1a5e224's six runs showed it, but they are too few to say that it is mended.
+- Where three links take turns into one relay, and the relays of two of them omit and then restart. The third link was blamed 1.4 s later, in two trials of three, on f1a5e224 and just before it.
+
+**Receivers that declare 112 MB reached 113 to 125,** at 600 to 700 batches a second. Where we sampled it, 76 MB was their own, and 37 MB was pages of the program's file and libraries, which all nodes share. They had up to five clients, whose connections the figure leaves out, so this may be no breach. Relays took up to 128 of 280 MB, and sources 217 of 400, even when overloaded. With no `memory_mb`, the most was 783 MB.
+
+**The rule on room broke in three more runs, and we found no fault of the product in them.** It sets one reader's batches against its receiver's whole room, while up to five readers fetch there at different positions. In all three the cores were 88 to 100% busy. In 146 no receiver's foremost consumer was flagged. In 134 it was a reader that had been killed, and began again at `oldest`. In 131 a foremost consumer was flagged too, on a build without LTO, and we did not trace that. The verdicts stand. Counting the others' batches would have hidden the loss in 112, so the rule stays as it is.
+
+**In 202 the checker's consumer was 5 s behind** when its receiver was paused, and had waited for events 3% of the time. `recoverable` does not count that consumer's own work, so it broke, and so did `confirmed_at_last`.
+
+### The mends, attacked on real processes
+
+| mend | attack | before | after |
+| --- | --- | --- | --- |
+| a denial after a cut | Subscribe at an expired number during a cut of 1.6 or 4.5 s. | 7.0 to 7.6 s from the heal to the first event | 0.03 to 0.15 s |
+| a deleted consumer | Close consumers whose receiver is dead or paused, and delete them as it returns. | 21 of 61 came back | 0 of 80, three times |
+| a false `unvouched` | Resume at every position among expired batches of three writers' runs. | 1 | none, twice |
+| pings to a starved relay | It runs a tenth of the time, and its receivers' links lose 40%. | 1,291 datagrams a second from each | 190 |
+| a shaper's fade | 64 kbit/s for 45 s, on trunks of 20 to 400 ms. | 41 to 59 batches expired, none of them owed | 9 to 37, none owed |
+| blame below a relay that omits | Three honest relays lie between it and the receivers. | two sound links were blamed too | only its own, three times |
+| blame where inputs take turns | See above. | the last link was not blamed | the same, so this shows nothing |
+
+### Rules that were eased
+
+| rule | change | the manual |
+| --- | --- | --- |
+| room | Its first draft gave each receiver a whole core, and owed batches to a reader that slept. Seeds 101 and 102 lack the processor times to be judged again. | "2,000 batches a second for each core that it can get"; a slow reader "is owed only what it asks for a reaction time before expiry" |
+| the history has every batch | It spares those that had expired when the only monitor's disk was emptied, as in 103. | "Batches that expire while no monitor can ask have no record." |
+| entry links | A wrong set is only noted while a liar exceeds t. In 111, two colluders made one point at their honest parent's links. | "For errors within t, they get a set of links…" |
+
+The other fault in 103 was that the harness stopped a keeper to copy its disk, and did not record that.
+
+### Not covered
+
+We did not try over 700 batches a second under faults, several machines, real power cuts, disturbed clocks, full disks, forks, mixed releases, or the profile-guided build. Nor did we try the gateway, the C library, an embedded receiver, or plain gRPC clients. Narrow and long links came only in the attacks.
+Receipts for expired batches were often still `lacking`, and some ages were over 0.5 s too high on full cores. The judge only notes both, and we did not trace them.
+
 ## Toward 0.7.0: `addressed_only` receivers, under load
 
 A model that wrote none of the code ran the third judge on 15 real processes, with 1% loss. It had four cores of a machine with a load of 170 to 300.
