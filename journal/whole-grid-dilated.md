@@ -2,12 +2,12 @@
 
 **Question.** Does this release carry the whole scenario: 12,000 batches a second through 160 relays to 900 receivers, with 1% loss and a liar?
 
-**Every promise held in all 14 runs that ended, and the targets for speed are missed.** A fifteenth, the only try at the full load for the full 2 s, ran out of memory and has no verdict.
+**Every promise held in all 14 runs that ended, and the targets for speed are missed.** **Both tries at the full load for the full 2 s ran out of memory,** and have no verdict.
 **All times here are dilated, and none stands for real time.**
 
 | target | dilated, at the calibrated charge | dilated, at an assumed charge of 0.35 |
 | --- | --- | --- |
-| the worst receiver's p99.9 within 50 ms | 3,604 ms | 50.2 and 1,114 ms, and a third seed did not end |
+| the worst receiver's p99.9 within 50 ms | 3,604 ms | 50.2 and 1,114 ms, for 0.5 s of load |
 | under 1% by repair | 58% | 0 and 0.02% |
 | no batch over 75 ms through a relay's death | 672 ms, at a quarter of the load | 344 ms, and 250 in a void run |
 | 1,600 cores | It did not keep up. | 1,686 and 1,716 |
@@ -15,7 +15,7 @@
 ## The machine and the charge
 
 The host was a virtual machine with 32 AMD EPYC cores of family 25 (Zen 3) and 128 GB, and nothing else ran on it. We had planned for Zen 5, for which the scenarios declare their cores. Logs were in memory.
-`scripts/release-build` made the program, from f143d95a for the first two runs at the full load, c75df448 for seed 100 at 0.35 and the quarter load, and bfea7a09 for the rest. Each of those three sets had a fresh machine.
+`scripts/release-build` made the program, from f143d95a for the first two runs at the full load, c75df448 for seed 100 at 0.35 and the quarter load, c1b92d5d for seed 103's 2 s, and bfea7a09 for the rest. Each of those four sets had a fresh machine.
 
 `scripts/calibrate.py` gave **1.0** on the first machine and **0.9** on the second. These are the best of eight real runs and of two dilated ones.
 
@@ -50,6 +50,7 @@ Latencies are the worst receiver's. GB is the most that the host's free memory f
 | the same | 0.35 | 245 | 0.5 | 38 / 1,114 | 0.02 | 8.6 | 1,716 | 77 |
 | `whole-grid`, 103 | 0.35 | 239 | 0.5 | 36 / 50.2 | 0 | 10.1 | 1,686 | 76 |
 | `whole-grid`, 102 | 0.35 | | 2 | **We ended it after 218 real seconds.** | | | | 123 |
+| `whole-grid`, 103 | 0.35 | | 2 | **We ended it after 180 real seconds.** | | | | 123 |
 | `whole-grid-death`, 106 | 0.35 | 218 | 0.6 | 39 / 344 | 0.01 | 0.5 | 1,641 | 80 |
 | `whole-grid-death`, 101, **void** | 0.35 | 225 | 0.6 | 37 / 250 | 0.02 | 0.9 | 1,632 | 79 |
 | `whole-grid-failover`, 105 | 0.35 | 224 | 0.6 | 100 / 852 | 1.7 | 0.9 | 1,660 | 89 |
@@ -102,6 +103,7 @@ Even with no loss there is no slack: the commit takes 12 ms, and the deepest pat
 **Cores.** The 900 receivers take about 1,200 of the 1,700, so only a cheaper receiver can reach 1,600.
 
 **Memory.** A grid that keeps up took 76 to 80 GB after 0.5 to 0.6 s, and one that falls behind took up to 113 GB after 0.3 s of load. Seed 102 passed 120 GB at about a third of its load, going by the others' factors. It left no summary, so we do not know whether it had fallen behind.
+We then tried 2 s of seed 103, because it had done best. It took 51, 68, 91 and 116 GB at steps of 40 real seconds, with no sign of levelling off. That machine's host kept about an eighth of its processor time from it. **So the 50.2 ms has not been shown to last,** and our estimate of 80 to 90 GB for 2 s has not held.
 The largest relay took 362 to 719 MB at 0.35, where it declares 280. That may be the liar, which also keeps its lies.
 
 **Evidence.** One liar cost 33 to 53 MB of inquiries where the grid kept up, against a target of 50, and over 1,000 MB in three runs that fell far behind.
