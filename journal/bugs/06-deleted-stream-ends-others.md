@@ -23,3 +23,9 @@ Two new optional fields in `Subscribe`. A subscriber that has lost all of severa
 
 `a_deleted_stream_is_silent_until_it_is_back_and_the_other_goes_on`, `nor_does_it_end_an_embedded_feed`, and Python's
 `test_a_deleted_stream_is_silent_and_the_other_goes_on`.
+
+## A race that was left
+
+That Python test failed once in CI, for 0.7.0: the other stream fell silent too, for a moment, and lost nothing. The thread that adopts a topology sent it to the other workers first, and showed it to clients afterwards.
+If it was held up between the two, a feed saw its lane end while the stream still seemed to be there. It took that for a restart of the node, and ended. The opposite order has a race too, in which a client asks a lane that does not exist yet.
+So both now happen under the lock by which clients read the topology. We found the cause by reading, from the failure's log. No test forces that order of threads.

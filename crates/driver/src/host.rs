@@ -50,6 +50,11 @@ pub trait Host<O> {
     /// Gives a worker mail that must not be dropped.
     fn post(&mut self, worker: usize, mail: Mail<O>);
 
+    /// Posts each worker its `mail` and shows clients the topology, as one step.
+    ///
+    /// A client that sees it may ask a new lane, and one whose lane ends must see why.
+    fn adopt(&mut self, mesh: &Mesh, mail: Vec<(usize, Mail<O>)>);
+
     /// Gives a worker mail of so many `bytes`, and returns whether its class had room.
     fn offer(&mut self, worker: usize, mail: Mail<O>, class: Class, bytes: usize) -> bool;
 
@@ -139,8 +144,6 @@ pub enum Report<'a, O> {
     Refused(LinkId, &'static str),
     /// A link passes small datagrams, and none of this MTU.
     TooNarrow(LinkId, usize),
-    /// Every other worker has been sent this topology, and worker 0 is about to take it.
-    Adopted(&'a Mesh),
     /// The links may have changed.
     Rewired {
         /// Each slot that is open now.

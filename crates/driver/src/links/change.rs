@@ -82,9 +82,7 @@ impl<O: Clone> Links<O> {
         }
         let key = key.unwrap_or_else(|| Box::new(local.identity.key.clone()));
         let adopt = || Mail::Adopt(mesh.clone(), key.clone());
-        // Other workers get the topology before any request that a client sends on seeing it.
-        (1..local.placement.workers).for_each(|worker| host.post(worker, adopt()));
-        host.report(Report::Adopted(&mesh));
+        host.adopt(&mesh, (1..local.placement.workers).map(|worker| (worker, adopt())).collect());
         local.take(adopt(), host);
         let now = host.now();
         self.known.follow(&mesh, now);

@@ -31,7 +31,7 @@ use crate::{
     disk::topology::Save,
     folder::{self, Keys},
     hooks::MakeShaper,
-    shared::{Shared, lock},
+    shared::Shared,
     sizing,
 };
 
@@ -128,7 +128,6 @@ impl Net {
             Report::State(link, up) => self.report_state(link, up),
             Report::Refused(link, cause) => self.report_refusal(link, cause),
             Report::TooNarrow(link, mtu) => self.alarm("path_mtu", Some(link), advice::narrow(mtu)),
-            Report::Adopted(mesh) => lock(&self.shared.view).mesh = mesh.clone(),
             Report::Beat(links) => self.keep_up(links),
             Report::Rewired { open, unlinked, known } => {
                 let sockets = &self.shared.sockets;

@@ -8,7 +8,7 @@ use std::{
 use rankcast_driver::{Class, Datagrams, Host, Report, Route, Started};
 use rankcast_link::{Link, Terms};
 use rankcast_protocol::{Input, Machine, Output};
-use rankcast_topology::LinkId;
+use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{
     Action, Counter, Counters, Entropy, Identity, Lane, Time,
     api::{Answer, Request},
@@ -113,6 +113,14 @@ impl Host<Arc<Outlet>> for Thread {
 
     fn post(&mut self, worker: usize, mail: DriverMail) {
         self.shared.mailboxes[worker].post(Mail::Driver(mail));
+    }
+
+    fn adopt(&mut self, mesh: &Mesh, mail: Vec<(usize, DriverMail)>) {
+        let mut view = lock(&self.shared.view);
+        for (worker, mail) in mail {
+            self.shared.mailboxes[worker].post(Mail::Driver(mail));
+        }
+        view.mesh = mesh.clone();
     }
 
     fn offer(&mut self, worker: usize, mail: DriverMail, class: Class, bytes: usize) -> bool {

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rankcast_driver::{Class, Datagrams, Host, Read, Report, Route, Started, Work};
 use rankcast_link::{Link, Terms};
 use rankcast_protocol::{Input, Output};
-use rankcast_topology::LinkId;
+use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Counter, Counters, Entropy, Identity, Lane, Time};
 
 use super::{Machine, Mail, socket::SOCKET_BYTES};
@@ -147,6 +147,13 @@ impl Host<Outlet> for Simulated<'_> {
         self.machine.post(worker, mail, self.machine.processor.at());
     }
 
+    fn adopt(&mut self, mesh: &Mesh, mail: Vec<(usize, Mail)>) {
+        for (worker, mail) in mail {
+            self.post(worker, mail);
+        }
+        self.machine.mesh = mesh.clone();
+    }
+
     fn offer(&mut self, worker: usize, mail: Mail, _: Class, _: usize) -> bool {
         self.post(worker, mail);
         true
@@ -183,7 +190,6 @@ impl Host<Outlet> for Simulated<'_> {
 
     fn report(&mut self, report: Report<'_, Outlet>) {
         match report {
-            Report::Adopted(mesh) => self.machine.mesh = mesh.clone(),
             Report::Rewired { known, .. } => drop(self.outside.known_links.insert(self.machine.node, known)),
             // These are for operators, of whom the simulator has none.
             Report::State(..) | Report::Refused(..) | Report::TooNarrow(..) | Report::Beat(_) => {}
