@@ -171,6 +171,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 - [receiver-cost](receiver-cost.md): What a receiver's batch costs. Reports of reading that wake nobody, and a file that stays open, save 9% in lone flights.
 - [profile-guided-builds](profile-guided-builds.md): Releases are built by a profile, in place of a list of functions. Sources and keepers cost about a fifth less, receivers 15% and relays 10%.
 - [rates-of-0.7](rates-of-0.7.md): Whole meshes beside 0.6.0, on 32 Zen 3 cores. Nodes are up to 23% cheaper, the aims are missed, and an overloaded small mesh got worse.
+- [rates-on-zen-5](rates-on-zen-5.md): The release holds 12,000 a second in the small mesh and 6,000 over twelve hops. Nodes cost up to 25% less than in 0.6.0.
 - [full-flights](full-flights.md): What limits full flights. Batches became up to 8% cheaper. Both aims were missed.
 - [cold-memory](cold-memory.md): Cold memory is only a twentieth of a relay. Our guess that it was the cause was wrong.
 - [source-and-keepers](source-and-keepers.md): What a source and its keepers cost. A keeper became 1.5 times cheaper, and a source 1.4.

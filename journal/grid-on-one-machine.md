@@ -49,7 +49,7 @@ verdict was kept, every batch came, but 2 of 5,400 subscriptions still said `liv
 so those receivers were probably kept off the cores, which their lower priority makes likelier. That was not confirmed. A fifth, with niceness 19 on a slower host, took 46 s and failed too.
 
 **With leases.** Since 9299d1a a subscriber ends `live` by itself. No run since has broken that rule, or any other: ten at a rate of 3, two at 2 and one at 4.
-In four of them the host took a third of the cores' time, and batches were up to 43 s late. At bdcad35 the slowest batches at 3 took 9.6, 11.0 and 4.9 s, and the one at 4 took 12.9 s. [docs/performance.md](../docs/performance.md#on-one-machine) has the rest. Only two of the six other runs at 3
+In four of them the host took a third of the cores' time, and batches were up to 43 s late. At bdcad35 the slowest batches at 3 took 9.6, 11.0 and 4.9 s, and the one at 4 took 12.9 s. [docs/performance.md](rates-of-0.7.md#on-one-machine) has the rest. Only two of the six other runs at 3
 on Zen 3 got back to a steady delay early, so 3 is the edge and 2 is what holds. The tenth, on 16 shared Zen 5 cores, had a slowest batch of 11.6 s. There about 780 receivers each proved the
 lie for themselves, most of them in the third second. The burst after the first lie is as it was.
 

@@ -29,6 +29,8 @@ These were measured on a crowded Zen 5 host, so only processor time is given whe
 **Chosen.** Ten simulated programs run side by side in the first phase. The builds have the highest priority there, as they have long chains, and the sweeps the lowest, as they divide finely. The second phase's `cargo test` skips exactly those ten through a runner, so a new program cannot be left out.
 `.ci/hosts` was then the longest part, and takes two of the cores that this frees.
 
+**Result.** A nearly cold run took 1,411 s, beside a profile-guided build for its first nine minutes. The sweeps ended at 1,128 s, after over 170 processor minutes. So the limit of 20 minutes is still missed.
+
 | not chosen | why |
 | --- | --- |
 | An optimised build for the sweeps | A release build needs 75 processor minutes for them, in place of 125, but has no debug assertions. Its build would cost over half of the gain. |

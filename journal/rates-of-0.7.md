@@ -16,7 +16,7 @@ We ran three builds with [the manual's commands](../docs/performance.md#a-whole-
 
 The two commits took turns, three times, each going through all ten loads, with no warm-up. The plain build ran three of the loads, each straight after the profile's. A load lasted 8 s, and had the same seed for every build and a new one in each turn. All 69 runs are below. In each the lab's verdict was good, and nothing was wrong, missing or expired.
 
-**The machine is not the one that the aims are for.** They suppose 32 idle Zen 5 cores. This one had 32 of an AMD EPYC of family 25, model 1, which is Zen 3, so all figures are for the AVX2 engine. We have no figure for this release on Zen 5.
+**The machine is not the one that the aims are for.** They suppose 32 idle Zen 5 cores. This one had 32 of an AMD EPYC of family 25, model 1, which is Zen 3, so all figures are for the AVX2 engine. [The runs on Zen 5](rates-on-zen-5.md) came later.
 
 ## Processor time
 
@@ -97,3 +97,64 @@ Releases 0.5.0 and 0.6.0 ran in turns, three times each, on a slower 32-core AMD
 | 16 relays, 90 receivers, at 198 | 164, 126, 185 | 806, 2,498, 858 | 493, 473, 493 | 647, 679, 631 |
 | `small-commands` | 37, 32, 31 | 34, 35, 33 | 2.7, 2.6, 2.7 | 3.3, 3.3, 3.5 |
 | `failover-killed` | 227, 307, 253 | 236, 238, 246 | 183, 181, 168 | 205, 226, 208 |
+
+### One node at the full rate
+
+**These figures are from release 0.5.0,** on a quicker machine: a 32-core AMD EPYC (Zen 5) on a shared host. The commands feed 12,000 prepared batches a second to one node, over loopback. The relay has eight cores and eight children, and the receiver has two cores and a liar before it.
+
+```sh
+rankcast lab feed scenarios/bench/relay-full-load.toml --relay hub --cores 8 --flight 16 --duration 5
+rankcast lab feed scenarios/bench/fed-receiver.toml --cores 2 --flight 16
+```
+
+| node | p99.9 of each run, ms | µs a batch | memory |
+| --- | --- | --- | --- |
+| the relay | 20, 29, 36 | 313 to 330 | 650 MB |
+| the receiver | 20, 21, 21 | 75 to 85 | 120 MB |
+
+### Hardware for 12,000 a second
+
+**This is worked out from the costs of release 0.5.0 on Zen 5, and has not been shown.** It supposes a machine for each node, full flights, and network cards that segment and coalesce UDP. Their drivers' time is not included.
+
+| role | Zen 5 cores in use | cores to give it | network, Gbit/s | disk |
+| --- | --- | --- | --- | --- |
+| a source, at 2,000, with three keepers and two relays | 0.7 | 2 | 5 out | |
+| each of its keepers | 0.3 | 2 | 0.9 in | its own, for 100 MB/s of synced writes |
+| a relay with eight children | 4 | 8 | 7.4 in, and 7.4 to each child | |
+| a receiver | 1 to 1.5 | 3 | 7.4 in | |
+
+### The grid
+
+**These figures are from release 0.5.0.** No run delivered wrong bytes, but not all kept every promise. The one run with a real loss of power failed its verdict, by a bug in the lab.
+
+#### On many machines
+
+The grid has 160 relays and 900 receivers, in 54 regions. Each region runs on a virtual machine of 8 Zen 5 cores, with logs on disk and a round trip of 2 ms between machines.
+
+```sh
+scripts/regions.py --rate 500 --seconds 12 > grid.toml
+rankcast lab run grid.toml --within-ms 150 --drain 6 --hosts ... --host I --out records
+```
+
+Such machines differ. The first set was quick, and ran a build from shortly before that release. The second was slow.
+
+| machines | batches a second; `within_ms` | the worst receiver's median, ms | its p99.9 in each run | bare UDP's median along the longest path |
+| --- | --- | --- | --- | --- |
+| quick | 100; 50 | 55 | 90, 94, 98 | 15 |
+| | 350; 150 | 121 | 238 | 21 |
+| | 500; 150 | 143 | 885, 934, 1,334 | 27 |
+| slow | 100; 50 | 70, 88 | 221, 1,163 | 20, 28 |
+| | 350; 150 | 127 to 4,871 | 360, 410, and one region stayed behind | 23 to 44 |
+| | 500; 150 | 1,134, 2,969 | 3,575, 6,248 | 29, 46 |
+| | 1,000; 250 | 3,256 | 7,476 | 111 |
+| | 1,500; 250, with quarantine | 6,383 | 11,734 | 106 |
+
+No rate stays within 50 ms there, and 1,000 a second comes mostly by repair. [Nothing was lost](whole-grid-on-hosts.md#faults) when a host's nodes were killed, a writer's host lost power, or a region was cut off.
+
+#### On one machine
+
+The whole grid is 1,085 processes. At 18 batches a second, in three runs, the worst receiver's median was 111 to 129 ms, and its p99.9 0.5 to 2.9 s.
+
+```sh
+rankcast lab run --sources 6 --relays 160 --receivers 900 --rate 3 --duration 10 --loss 0.01 --liars 1 --liar-rank 4 --taint 0.4 --keeper-dir /dev/shm
+```
